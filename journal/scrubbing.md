@@ -25,7 +25,7 @@ A damaged header hides the later blocks of its file. So the node finds that file
 the same for one range, and waits for a repair, so a copy completes from two sources that are both damaged.
 
 A row that no replica has comes from the backup. Its log objects are not indexed by stream, so the node restores the whole shard to a temporary store, which then answers like a peer. The backup's commit history takes the place of the common term.
-Without a backup, the node stops only once a reader needs the row's file, and a rebuild finds the files in quarantine.
+Without a backup, the node [tries its own log](bugs/read-of-lost-record.md). It stops only once a copy needs the row, and a rebuild finds the files in quarantine.
 
 ## The index and the log
 

@@ -10,9 +10,9 @@ public interface Scrubber {
   /**
    * A row whose value is unreadable.
    *
-   * @param isRequested whether a reader has met the damage of its file
+   * @param blocksCopy whether a {@link BulkScan} has met it
    */
-  record DamagedRow(byte[] key, boolean isRequested, DamagedBlockException cause) {}
+  record DamagedRow(byte[] key, boolean blocksCopy, DamagedBlockException cause) {}
 
   /**
    * Checks about 1 MiB, and returns that size, or 0 once a pass over the store has ended. Blocks.
@@ -27,6 +27,12 @@ public interface Scrubber {
 
   /** Returns them in key order. Blocks. */
   List<DamagedRow> listDamagedRows();
+
+  /**
+   * Makes reads of the damaged row {@code key} fail with a {@link DamagedBlockException#isLost()
+   * lost} block, until its repair or a restart. It changes no file.
+   */
+  void markRowLost(byte[] key);
 
   /** Returns false, and stores nothing, unless {@code key} is still damaged. Blocks. */
   boolean replaceRow(byte[] key, byte[] value);

@@ -236,8 +236,8 @@ public sealed interface ControlMessage {
    * Asks the replica of {@code groupId} on {@code nodeId}, if it is in {@code term}, for the
    * records of a damaged row. It answers {@link Refused} if it has no state.
    *
-   * @param salvagedHistory null unless the row is from a salvage. A replica whose commits fit this
-   *     history then answers in any term and role, and so does one from before the group's split
+   * @param salvagedHistory if not null, a replica whose commits fit this history answers in any
+   *     term and role, and so does one from before the group's split
    */
   record RepairRow(
       int nodeId,
@@ -245,7 +245,16 @@ public sealed interface ControlMessage {
       long term,
       byte[] encodedRequest,
       @JsonSetter(nulls = Nulls.SET) @Nullable CommitHistory salvagedHistory)
-      implements ControlMessage {}
+      implements ControlMessage {
+    /** The answer of a replica that may have another history. Release 0.4.0 has the same text. */
+    public static final Unavailable OTHER_HISTORY =
+        new Unavailable("the replica is not in that term");
+
+    /** Returns whether {@code reply} proves nothing about the replica, as after a timeout. */
+    public static boolean isInconclusive(ControlMessage reply) {
+      return reply instanceof Unavailable && !reply.equals(OTHER_HISTORY);
+    }
+  }
 
   /** The answer to {@link RepairRow}. */
   record RepairedRow(byte[] encodedReply) implements ControlMessage {}

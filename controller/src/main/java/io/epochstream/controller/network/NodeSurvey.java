@@ -47,6 +47,8 @@ public record NodeSurvey(
    * @param firstNewGroupId no group from this id on exists yet, so the node has lost none of them
    * @param discardedGroupIds the groups whose stopped replicas the node deletes
    * @param backups the states in a backup that the salvage also extends with its logs
+   * @param defersQuarantine whether a sealed replica with an irreparable row keeps its files in
+   *     use, because other nodes may still need its intact rows
    */
   public record Task(
       Action action,
@@ -55,9 +57,10 @@ public record NodeSurvey(
       int firstNewGroupId,
       boolean acceptsUnstampedSegments,
       List<Integer> discardedGroupIds,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<BackupState> backups) {
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<BackupState> backups,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean defersQuarantine) {
     public static final Task INSPECT =
-        new Task(Action.INSPECT, List.of(), List.of(), 0, false, List.of(), List.of());
+        new Task(Action.INSPECT, List.of(), List.of(), 0, false, List.of(), List.of(), false);
   }
 
   /**
@@ -88,7 +91,8 @@ public record NodeSurvey(
    * @param appliedIndex can exceed the log, which an old disk or a crash has shortened
    * @param markerIndex the replica can install no state below this index
    * @param retained whether a rebuild has replaced it, and only an operator may delete it
-   * @param damagedStreams in a preview, the streams with unreadable records
+   * @param damagedStreams in a preview, the first of the streams with unreadable records
+   * @param unlistedStreamCount the number of the others
    */
   public record Replica(
       ShardRoute route,
@@ -102,7 +106,12 @@ public record NodeSurvey(
       List<Integer> awaitedNodeIds,
       LogSummary log,
       CommitHistory history,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> damagedStreams) {}
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> damagedStreams,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int unlistedStreamCount) {
+    public int countDamagedStreams() {
+      return damagedStreams.size() + unlistedStreamCount;
+    }
+  }
 
   /** The progress of a node's salvage. */
   public enum SalvageState {

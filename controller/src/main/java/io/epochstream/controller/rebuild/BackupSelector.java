@@ -39,20 +39,48 @@ final class BackupSelector {
             .map(shard -> map.findRebuiltGroup(shard.id()))
             .filter(Objects::nonNull)
             .filter(group -> group.source().kind() == Rebuild.SourceKind.BACKUP)
-            .map(
-                group ->
-                    new BackupSource(
-                        group.startHash(),
-                        group.endHash(),
-                        group.source().groupId(),
-                        group.source().last(),
-                        CommitHistory.EMPTY,
-                        group.source().backup()));
+            .map(group -> createSource(group.source(), group.startHash(), group.endHash()));
     Stream.concat(pending, sources.stream())
         .sorted(ORDER)
         .forEachOrdered(
             source ->
                 latestSources.put(Range.closedOpen(source.startHash(), source.endHash()), source));
+  }
+
+  /**
+   * Returns the backups' states from which the shards of the sourceless {@code replacements}
+   * descend. Until its first base, a restored shard is in no other backup.
+   */
+  static List<BackupSource> listAncestorSources(ClusterMap map, List<Replacement> replacements) {
+    RangeMap<Long, Rebuild.Source> ancestors = TreeRangeMap.create();
+    map.getRebuilds().stream()
+        .flatMap(rebuild -> rebuild.groups().stream())
+        .sorted(Comparator.comparingInt(Rebuild.Group::id))
+        .forEachOrdered(
+            group -> {
+              Range<Long> hashes = Range.closedOpen(group.startHash(), group.endHash());
+              switch (group.source().kind()) {
+                case BACKUP -> ancestors.put(hashes, group.source());
+                case NONE -> ancestors.remove(hashes);
+                case REPLICA, SALVAGE -> {}
+              }
+            });
+    return replacements.stream()
+        .filter(replacement -> replacement.source().kind() == Rebuild.SourceKind.NONE)
+        .flatMap(
+            empty -> ancestors.subRangeMap(getHashes(empty)).asMapOfRanges().entrySet().stream())
+        .map(
+            entry ->
+                createSource(
+                    entry.getValue(),
+                    entry.getKey().lowerEndpoint(),
+                    entry.getKey().upperEndpoint()))
+        .toList();
+  }
+
+  private static BackupSource createSource(Rebuild.Source source, long startHash, long endHash) {
+    return new BackupSource(
+        startHash, endHash, source.groupId(), source.last(), CommitHistory.EMPTY, source.backup());
   }
 
   /** Returns the hashes of {@code replacements} that may lose commits. */

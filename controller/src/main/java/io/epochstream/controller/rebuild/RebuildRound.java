@@ -52,6 +52,7 @@ public final class RebuildRound {
   private final ClusterMap map;
   private final RebuildRequest request;
   private final BackupSourceFinder backupSources;
+  private final BackupSourceChecker backupChecker;
   private final Consumer<Rebuild.Group> controllerCreator;
   private final Consumer<RebuildReport> callback;
 
@@ -60,11 +61,13 @@ public final class RebuildRound {
       ControlContext context,
       RebuildRequest request,
       BackupSourceFinder backupSources,
+      BackupSourceChecker backupChecker,
       Consumer<Rebuild.Group> controllerCreator,
       Consumer<RebuildReport> callback) {
     this.context = context;
     this.request = request;
     this.backupSources = backupSources;
+    this.backupChecker = backupChecker;
     this.controllerCreator = controllerCreator;
     this.callback = callback;
     map = context.map();
@@ -159,7 +162,8 @@ public final class RebuildRound {
                                   && request.discardingNodeIds().contains(nodeId))
                       .map(RebuildReport.StoppedReplica::shardId)
                       .toList(),
-                  List.of()),
+                  List.of(),
+                  /* defersQuarantine= */ false),
           unused ->
               reportProgress(
                   "deleting the stopped replicas of nodes " + request.discardingNodeIds()));
@@ -236,8 +240,21 @@ public final class RebuildRound {
       reportProgress(shortage);
       return;
     }
-    surveySources(
-        survey, ranges, action, List.of(), prepared -> findBackups(prepared, ranges, action));
+    Consumer<ClusterSurvey> verifier =
+        repaired ->
+            surveySources(
+                repaired,
+                ranges,
+                action,
+                List.of(),
+                /* defersQuarantine= */ false,
+                prepared -> findBackups(prepared, ranges, action));
+    if (action == NodeSurvey.Action.SEAL) {
+      // No node quarantines its store before all have repaired their rows from it.
+      surveySources(survey, ranges, action, List.of(), /* defersQuarantine= */ true, verifier);
+    } else {
+      verifier.accept(survey);
+    }
   }
 
   /**
@@ -249,6 +266,7 @@ public final class RebuildRound {
       List<ClusterSurvey.FailedRange> ranges,
       NodeSurvey.Action action,
       List<NodeSurvey.BackupState> backups,
+      boolean defersQuarantine,
       Consumer<ClusterSurvey> next) {
     List<ShardRoute> groups = survey.listEndedGroups(ranges);
     int firstNewGroupId = map.getHighestGroupId() + 1;
@@ -266,7 +284,8 @@ public final class RebuildRound {
                 List.of(),
                 backups.stream()
                     .filter(backup -> backup.source().nodeIds().contains(nodeId))
-                    .toList()),
+                    .toList(),
+                defersQuarantine),
         prepared -> {
           if (!prepared.listFailedRanges().equals(ranges)
               || !prepared.listEndedGroups(ranges).equals(groups)
@@ -350,16 +369,14 @@ public final class RebuildRound {
       reportProgress("reading the backup");
       return;
     } else if (found.failure() != null) {
-      refuse(
-          "the backup may have later writes, but %s. Repeat the command, or add --without-backup"
-              .formatted(found.failure()));
+      refuseUnreadableBackup(found.failure());
       return;
     }
     BackupSelector selector =
         new BackupSelector(map, found.sources(), request.keepsDamagedShards());
     Consumer<ClusterSurvey> finisher =
         extended ->
-            finishShards(
+            findAncestorBackups(
                 extended,
                 ranges,
                 planShards(extended, ranges).stream()
@@ -373,8 +390,52 @@ public final class RebuildRound {
     if (backups.isEmpty()) {
       finisher.accept(survey);
     } else {
-      surveySources(survey, ranges, action, backups, finisher);
+      surveySources(survey, ranges, action, backups, /* defersQuarantine= */ false, finisher);
     }
+  }
+
+  /** Gives the ranges that still have no source the states from which they were restored. */
+  private void findAncestorBackups(
+      ClusterSurvey survey,
+      List<ClusterSurvey.FailedRange> ranges,
+      List<Replacement> selected,
+      List<String> backupNotes) {
+    List<BackupSource> ancestors = BackupSelector.listAncestorSources(map, selected);
+    if (ancestors.isEmpty()) {
+      finishShards(survey, ranges, selected, backupNotes);
+      return;
+    }
+    int rebuildCount = map.getRebuilds().size();
+    backupChecker.checkSources(
+        ancestors,
+        checked -> {
+          if (checked.failure() != null) {
+            refuseUnreadableBackup(checked.failure());
+            return;
+          } else if (rebuildCount != map.getRebuilds().size()) {
+            reportProgress("the failed shards are changing");
+            return;
+          }
+          BackupSelector selector =
+              new BackupSelector(map, checked.sources(), request.keepsDamagedShards());
+          finishShards(
+              survey,
+              ranges,
+              selected.stream()
+                  .flatMap(
+                      replacement ->
+                          replacement.source().kind() == Rebuild.SourceKind.NONE
+                              ? selector.selectSources(replacement).stream()
+                              : Stream.of(replacement))
+                  .toList(),
+              Stream.concat(backupNotes.stream(), checked.notes().stream()).distinct().toList());
+        });
+  }
+
+  private void refuseUnreadableBackup(String failure) {
+    refuse(
+        "the backup may have later writes, but %s. Repeat the command, or add --without-backup"
+            .formatted(failure));
   }
 
   /** Selects the node that extends {@code source}, which is the same one in every round. */
@@ -406,10 +467,20 @@ public final class RebuildRound {
             node.salvage()
                 .notes()
                 .forEach(note -> notes.add("Node %d: %s".formatted(nodeId, note))));
+    survey.listReplicas().stream()
+        .filter(host -> host.replica().unlistedStreamCount() > 0)
+        .forEach(
+            host ->
+                notes.add(
+                    "Node %d: %d more streams of shard %d have lost records than the report names"
+                        .formatted(
+                            host.nodeId(),
+                            host.replica().unlistedStreamCount(),
+                            host.replica().route().id())));
     backupNotes.forEach(note -> notes.add("Backup: " + note));
     SourceSelector sources = new SourceSelector(survey, request.keepsDamagedShards());
     selected.stream()
-        .flatMap(replacement -> sources.describeLaterState(replacement.source()).stream())
+        .flatMap(replacement -> sources.describeLaterState(replacement).stream())
         .distinct()
         .forEach(notes::add);
     List<Replacement> replacements = new ArrayList<>(selected);

@@ -77,7 +77,12 @@ public final class RestoreCompleter {
       return;
     }
     new RebuildRound(
-            context, REQUEST, BackupSourceFinder.NONE, controllerCreator, this::handleReport)
+            context,
+            REQUEST,
+            BackupSourceFinder.NONE,
+            BackupSourceChecker.NONE,
+            controllerCreator,
+            this::handleReport)
         .startIf(ClusterSurvey::hasOnlyRestoredFailures);
   }
 

@@ -49,21 +49,27 @@ final class SourceSelector {
      */
     boolean losesMoreThan(ClusterMap map, int groupId, long index) {
       int ancestorId = route.id();
-      long entryCount = stateIndex;
+      long lastIndex = stateIndex;
+      long laterEntryCount = 0;
       while (ancestorId != groupId) {
         Rebuild.Group rebuilt = map.findRebuiltGroupBetween(route.startHash(), groupId, ancestorId);
-        if (rebuilt == null && groupId < ancestorId && index <= entryCount) {
+        if (rebuilt == null && groupId < ancestorId && index <= lastIndex) {
           // A split's child continues the indexes of its parent.
           break;
         }
         // The source of a restored group is from another cluster, and may have any id.
-        if (rebuilt == null || rebuilt.source().groupId() >= rebuilt.id()) {
+        if (rebuilt == null
+            || rebuilt.source().kind() == Rebuild.SourceKind.NONE
+            || rebuilt.source().groupId() >= rebuilt.id()) {
           return false;
         }
-        entryCount += rebuilt.source().last().index() - Rebuild.STATE_INDEX;
+        laterEntryCount += lastIndex - Rebuild.STATE_INDEX;
+        lastIndex = rebuilt.source().last().index();
         ancestorId = rebuilt.source().groupId();
       }
-      return damagedStreamCount > 0 && entryCount - index < damagedStreamCount;
+      // A rebuild has discarded the entries after lastIndex, so they replace none of this state's.
+      return damagedStreamCount > 0
+          && laterEntryCount + Math.max(0, lastIndex - index) < damagedStreamCount;
     }
   }
 
@@ -145,22 +151,27 @@ final class SourceSelector {
         .orElse(latest);
   }
 
-  /** Tells the operator of a damaged state that reaches further than {@code source}. */
-  Optional<String> describeLaterState(Rebuild.Source source) {
+  /** Tells the operator of a damaged state that is later than the source of {@code selected}. */
+  Optional<String> describeLaterState(Replacement selected) {
+    Rebuild.Source source = selected.source();
     return candidates.stream()
         .filter(
             candidate ->
                 !keepsDamagedShards
                     && !candidate.damagedStreams().isEmpty()
-                    && candidate.route().id() == source.groupId()
-                    && candidate.stateIndex() > source.last().index())
+                    && ClusterSurvey.overlaps(
+                        candidate.route(), selected.range().startHash(), selected.range().endHash())
+                    && (candidate.route().id() == source.groupId()
+                        ? candidate.stateIndex() > source.last().index()
+                        : candidate.route().id() > source.groupId()
+                            && candidate.trust() != Trust.REPLACED))
         .max(order)
         .map(
             later ->
                 "Node %d has shard %d through index %d, but %d of its streams have lost records. --keep-damaged-shards selects that state"
                     .formatted(
                         later.nodeId(),
-                        source.groupId(),
+                        later.route().id(),
                         later.stateIndex(),
                         later.damagedStreamCount()));
   }
@@ -264,7 +275,7 @@ final class SourceSelector {
                 replica.diverged() ? Trust.DIVERGED : Trust.FULL,
                 findLastSeenIndex(replica),
                 replica.damagedStreams(),
-                replica.damagedStreams().size()));
+                replica.countDamagedStreams()));
       }
     }
     for (NodeSurvey.SalvagedShard shard : node.salvage().shards()) {
@@ -277,10 +288,13 @@ final class SourceSelector {
         // Only a preview reaches further than the replica itself.
         continue;
       }
-      List<String> damagedStreams =
-          shard.origin() == NodeSurvey.Origin.REPLICA
-              ? listDamagedStreams(node, shard.route().id())
-              : shard.damagedStreams();
+      Optional<NodeSurvey.Replica> extended =
+          node.replicas().stream()
+              .filter(
+                  replica ->
+                      shard.origin() == NodeSurvey.Origin.REPLICA
+                          && replica.route().id() == shard.route().id())
+              .findAny();
       candidates.add(
           new Candidate(
               nodeId,
@@ -293,16 +307,11 @@ final class SourceSelector {
               shard.log().last().index(),
               shard.origin() == NodeSurvey.Origin.REPLACED_FILES ? Trust.REPLACED : Trust.FULL,
               shard.lastSeenIndex(),
-              damagedStreams,
-              damagedStreams.size() + shard.unlistedStreamCount()));
+              extended.map(NodeSurvey.Replica::damagedStreams).orElse(shard.damagedStreams()),
+              extended
+                  .map(NodeSurvey.Replica::countDamagedStreams)
+                  .orElse(shard.countDamagedStreams())));
     }
-  }
-
-  private static List<String> listDamagedStreams(NodeSurvey node, int groupId) {
-    return node.replicas().stream()
-        .filter(replica -> replica.route().id() == groupId)
-        .flatMap(replica -> replica.damagedStreams().stream())
-        .toList();
   }
 
   private long findLastSeenIndex(NodeSurvey.Replica replica) {

@@ -50,6 +50,43 @@ class BackupSelectorTest {
         .containsExactly(expectedKind);
   }
 
+  /** Shard 5 has 99 entries, after a rebuild from index 40 of shard 2 or from nothing. */
+  @ParameterizedTest
+  @CsvSource({
+    "REPLICA, 900, 2, SALVAGE",
+    "REPLICA, 900, 99, SALVAGE",
+    "REPLICA, 900, 100, BACKUP",
+    "REPLICA, 30, 109, SALVAGE",
+    "REPLICA, 30, 110, BACKUP",
+    "NONE, 900, 500, SALVAGE"
+  })
+  void entriesThatARebuildDiscardedOutweighNoLaterEntry(
+      Rebuild.SourceKind rebuiltKind,
+      long index,
+      int damagedStreamCount,
+      Rebuild.SourceKind expectedKind) {
+    LogPosition last =
+        rebuiltKind == Rebuild.SourceKind.NONE ? LogPosition.ORIGIN : new LogPosition(2, 40);
+    Rebuild.Source source = new Rebuild.Source(rebuiltKind, 2, last, List.of(1));
+    Rebuild.Group group = new Rebuild.Group(5, 0, 1000, List.of(1), List.of(), 0, source, false);
+    ClusterMap map = new ClusterMap();
+    map.mergeRecord(new Rebuild(List.of(2), List.of(1), List.of(), 0, 0, List.of(group)));
+    BackupSource backup =
+        new BackupSource(
+            0,
+            1000,
+            2,
+            new LogPosition(2, index),
+            CommitHistory.EMPTY,
+            new Rebuild.BackupLocation("url", "base", Long.MAX_VALUE));
+
+    assertThat(
+            new BackupSelector(map, List.of(backup), /* keepsDamagedShards= */ false)
+                .selectSources(planSalvage(damagedStreamCount)))
+        .extracting(replacement -> replacement.source().kind())
+        .containsExactly(expectedKind);
+  }
+
   private static Replacement planSalvage(int damagedStreamCount) {
     return new Replacement(
         new ClusterSurvey.FailedRange(5, 0, 1000),

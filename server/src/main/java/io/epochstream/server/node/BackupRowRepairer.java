@@ -178,10 +178,8 @@ final class BackupRowRepairer {
      * trim that explains the missing records. Blocks.
      */
     private RowRepair.Status repairRow(Salvage.Rows restored, byte[] key) {
-      RowRepair.Reply reply = requestRow(restored, key, List.of());
-      if (reply.status() == RowRepair.Status.NEEDS_CHUNK_ENDS) {
-        reply = requestRow(restored, key, reply.attemptNumbers());
-      }
+      RowRepair.Reply reply =
+          RowRepair.assembleRow(store, key, restored.store(), restored.route(), minIndex);
       ShardRow shard = ShardRow.read(store, route);
       if (shard == null || shard.appliedIndex() < minIndex) {
         return RowRepair.Status.ABSENT;
@@ -194,14 +192,6 @@ final class BackupRowRepairer {
             : RowRepair.Status.ABSENT;
       }
       return reply.status();
-    }
-
-    private RowRepair.Reply requestRow(
-        Salvage.Rows restored, byte[] key, List<Long> attemptNumbers) {
-      return RowRepair.answerRequest(
-          restored.store(),
-          restored.route(),
-          RowRepair.createRequest(store, key, attemptNumbers, minIndex));
     }
 
     void abandonRows(String reason) {

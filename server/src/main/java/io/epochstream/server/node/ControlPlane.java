@@ -27,6 +27,7 @@ import io.epochstream.controller.network.ControlMessage.Unavailable;
 import io.epochstream.controller.network.ControlSession;
 import io.epochstream.controller.network.MetadataRelay;
 import io.epochstream.controller.placement.DiskState;
+import io.epochstream.controller.rebuild.BackupSourceChecker;
 import io.epochstream.controller.rebuild.BackupSourceFinder;
 import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.controller.rebuild.RebuildRequest;
@@ -76,6 +77,7 @@ public final class ControlPlane {
   private final NodeSurveyor surveyor;
   private final LogServer logServer;
   private final BackupSourceFinder backupSources;
+  private final BackupSourceChecker backupChecker;
 
   /** Whether a {@link StoppedHistoryFile} isolates this node. */
   private final boolean isHistoryStopped;
@@ -104,6 +106,7 @@ public final class ControlPlane {
       NodeBackup backup,
       @Nullable Scrubber scrubber) {
     backupSources = backup.sourceFinder;
+    backupChecker = backup.sourceChecker;
     this.context = context;
     this.featureLevels = featureLevels;
     this.replicas = replicas;
@@ -140,6 +143,10 @@ public final class ControlPlane {
                 salvageEnvironment.snapshots(),
                 backup.restorer,
                 this::requestPass));
+    rowRepairer =
+        scrubber == null
+            ? null
+            : new RowRepairer(context, replicas, environment, scrubber, backup, salvages);
     surveyor =
         new NodeSurveyor(
             salvageEnvironment,
@@ -147,7 +154,8 @@ public final class ControlPlane {
             rebuilds,
             lostLog,
             salvages,
-            new DamagePreview(environment));
+            new ReplicaVerifier(environment, rowRepairer),
+            new DamagePreview(environment, rowRepairer));
     logServer =
         new LogServer(
             environment.disk(),
@@ -170,8 +178,6 @@ public final class ControlPlane {
         scrubber == null
             ? null
             : new ScrubScheduler(context.loop(), environment.bulkReadExecutor(), scrubber);
-    rowRepairer =
-        scrubber == null ? null : new RowRepairer(context, replicas, environment, scrubber, backup);
     if (rowRepairer != null) {
       shardContext.setTickListener(rowRepairer::runTick);
     }
@@ -298,7 +304,9 @@ public final class ControlPlane {
       callback.accept(RebuildReport.of(RebuildReport.State.REFUSED, StoppedHistoryFile.PROBLEM));
       return;
     }
-    new RebuildRound(context, request, backupSources, this::createController, callback).start();
+    new RebuildRound(
+            context, request, backupSources, backupChecker, this::createController, callback)
+        .start();
   }
 
   private void createController(Rebuild.Group group) {

@@ -1,6 +1,5 @@
 package io.epochstream.server.node;
 
-import io.epochstream.controller.network.NodeSurvey;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.shard.store.RecordRows;
 import io.epochstream.shard.store.StoredStream;
@@ -10,22 +9,26 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the damage that a {@link ReplicaVerifier} will meet, for the preview of a rebuild. It waits
- * for no repair. Owned by the shard loop.
+ * Finds the damage that a {@link ReplicaVerifier} will meet, and that no running peer repairs.
+ * Owned by the shard loop.
  */
 final class DamagePreview {
   /** A result expires this long after the last request, so that a later preview reads again. */
   private static final long IDLE_TIMEOUT_NANOS = 60_000_000_000L;
 
   private final NodeEnvironment environment;
+  private final @Nullable RowRepairer repairer;
   private final Set<Integer> runningGroupIds = new HashSet<>();
   private final Map<Integer, List<String>> streamsByGroupId = new HashMap<>();
   private long lastPollNanos;
 
-  DamagePreview(NodeEnvironment environment) {
+  /** {@code repairer} is null for a store that reports no damaged rows. */
+  DamagePreview(NodeEnvironment environment, @Nullable RowRepairer repairer) {
     this.environment = environment;
+    this.repairer = repairer;
   }
 
   /**
@@ -41,10 +44,13 @@ final class DamagePreview {
       environment
           .bulkReadExecutor()
           .submit(
-              () -> readDamagedStreams(route),
-              names -> {
-                runningGroupIds.remove(route.id());
-                streamsByGroupId.put(route.id(), names);
+              () -> listDamagedRows(route),
+              keys -> {
+                if (keys.isEmpty() || repairer == null) {
+                  finishPreview(route, keys);
+                } else {
+                  repairer.runAfterSweep(() -> finishPreview(route, keys));
+                }
               });
     }
     return streamsByGroupId.containsKey(route.id());
@@ -55,13 +61,26 @@ final class DamagePreview {
     return streamsByGroupId.getOrDefault(groupId, List.of());
   }
 
-  private List<String> readDamagedStreams(ShardRoute route) {
+  private List<byte[]> listDamagedRows(ShardRoute route) {
     try (KeyValueStore.Snapshot snapshot = environment.store().openSnapshot()) {
-      return RecordRows.listDamagedRows(snapshot, route).stream()
-          .flatMap(key -> StoredStream.findOwnerName(snapshot, key).stream())
-          .distinct()
-          .limit(NodeSurvey.MAX_LISTED_STREAMS)
-          .toList();
+      return RecordRows.listDamagedRows(snapshot, route);
     }
+  }
+
+  private void finishPreview(ShardRoute route, List<byte[]> keys) {
+    KeyValueStore store = environment.store();
+    environment
+        .bulkReadExecutor()
+        .submit(
+            () ->
+                keys.stream()
+                    .filter(key -> RecordRows.isDamagedRow(store, key))
+                    .flatMap(key -> StoredStream.findOwnerName(store, key).stream())
+                    .distinct()
+                    .toList(),
+            names -> {
+              runningGroupIds.remove(route.id());
+              streamsByGroupId.put(route.id(), names);
+            });
   }
 }

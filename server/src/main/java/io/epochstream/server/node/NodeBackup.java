@@ -1,11 +1,13 @@
 package io.epochstream.server.node;
 
+import io.epochstream.controller.rebuild.BackupSourceChecker;
 import io.epochstream.controller.rebuild.BackupSourceFinder;
 import io.epochstream.server.backup.BackupEnvironment;
 import io.epochstream.server.backup.BackupSearch;
 import io.epochstream.server.backup.BackupStore;
 import io.epochstream.server.backup.BackupUploader;
 import io.epochstream.server.backup.NodeTier;
+import io.epochstream.server.backup.RestoredBackupChecker;
 import io.epochstream.server.salvage.BackupRestorer;
 import io.epochstream.server.salvage.SalvageEnvironment;
 import io.epochstream.server.salvage.SalvageFiles;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeBackup {
   final BackupRestorer restorer;
   final BackupSourceFinder sourceFinder;
+  final BackupSourceChecker sourceChecker;
 
   /** A search keeps the result for one caller, so repairs have their own. */
   final BackupSourceFinder repairSourceFinder;
@@ -39,6 +42,7 @@ final class NodeBackup {
       LocalReplicas replicas,
       ShardCounters counters) {
     restorer = new BackupRestorer(salvage, environment, restoreFiles);
+    sourceChecker = new RestoredBackupChecker(environment, clusterId);
     String url = environment.url();
     objects = url == null ? null : environment.storeOpener().apply(url);
     BackupStore store = objects == null ? null : new BackupStore(objects, clusterId);

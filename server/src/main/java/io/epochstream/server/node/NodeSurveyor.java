@@ -29,7 +29,7 @@ final class NodeSurveyor {
   private final SalvageEnvironment environment;
   private final SalvageRunner salvages;
   private final GroupReplacer replacer;
-  private final ReplicaVerifier verifier = new ReplicaVerifier();
+  private final ReplicaVerifier verifier;
   private final DamagePreview damagePreview;
 
   NodeSurveyor(
@@ -38,7 +38,9 @@ final class NodeSurveyor {
       RebuildExecutor rebuilds,
       LostLogFile lostLog,
       SalvageRunner salvages,
+      ReplicaVerifier verifier,
       DamagePreview damagePreview) {
+    this.verifier = verifier;
     this.damagePreview = damagePreview;
     this.environment = environment;
     this.replicas = replicas;
@@ -125,6 +127,9 @@ final class NodeSurveyor {
             ? new ShardRoute(groupId, 0, 0, List.of())
             : new ShardRoute(
                 groupId, shard.getRoute().startHash(), shard.getRoute().endHash(), List.of());
+    List<String> damagedStreams =
+        action == NodeSurvey.Action.PREVIEW ? damagePreview.getDamagedStreams(groupId) : List.of();
+    int listedCount = Math.min(damagedStreams.size(), NodeSurvey.MAX_LISTED_STREAMS);
     return new NodeSurvey.Replica(
         route,
         getCondition(status),
@@ -137,7 +142,8 @@ final class NodeSurveyor {
         status.awaitedNodeIds(),
         replacer.summarizeLog(groupId),
         context.replication().getLogs().getCommitHistory(groupId),
-        action == NodeSurvey.Action.PREVIEW ? damagePreview.getDamagedStreams(groupId) : List.of());
+        damagedStreams.subList(0, listedCount),
+        damagedStreams.size() - listedCount);
   }
 
   private NodeSurvey.Condition getCondition(GroupStatus status) {
@@ -192,7 +198,8 @@ final class NodeSurveyor {
     for (ShardRoute route : routes) {
       isBusy |=
           task.action() == NodeSurvey.Action.SEAL
-              ? !verifier.pollVerification(requireNonNull(replicas.findShard(route.id())))
+              ? !verifier.pollVerification(
+                  requireNonNull(replicas.findShard(route.id())), task.defersQuarantine())
               : !damagePreview.pollCompletion(route);
     }
     return isBusy && salvage.state() != NodeSurvey.SalvageState.FAILED

@@ -13,17 +13,22 @@ import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.replica.GroupReplacer;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.server.salvage.SalvageRunner;
 import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.store.RowRepair;
 import io.epochstream.shard.store.ShardRow;
+import io.epochstream.storage.DamagedBlockException;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Scrubber;
 import io.epochstream.storage.Scrubber.DamagedRow;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,9 +36,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces this node's damaged rows with the records of other replicas, and answers their requests.
- * A replica keeps serving meanwhile. If a reader needs a row that neither a replica nor the backup
- * has, the node stops, so that its next start quarantines the files for a rebuild. Owned by the
- * shard loop.
+ * A replica keeps serving meanwhile. Reads fail at a row that no replica, backup or local log has.
+ * If a copy needs such a row, the node stops, so that its next start quarantines the files for a
+ * rebuild. Owned by the shard loop.
  */
 final class RowRepairer {
   private static final Logger LOG = LoggerFactory.getLogger(RowRepairer.class);
@@ -53,6 +58,7 @@ final class RowRepairer {
   private final Scrubber scrubber;
 
   private final BackupRowRepairer backupRepairer;
+  private final LogRowRepairer logRepairer;
 
   /** By shard id, the shard's stored row after the current sweep listed its damaged rows. */
   private final Map<Integer, ShardRow> storedShards = new HashMap<>();
@@ -60,6 +66,21 @@ final class RowRepairer {
   /** By shard id, the rows of the current sweep that no replica has. */
   private final ListMultimap<Integer, DamagedRow> unreplicatedRows =
       MultimapBuilder.treeKeys().arrayListValues().build();
+
+  /** By shard id, the rows of the current sweep that the backup lacks too. */
+  private final ListMultimap<Integer, DamagedRow> loggedRows =
+      MultimapBuilder.treeKeys().arrayListValues().build();
+
+  /** The sealed replicas whose intact rows no other node needs any longer. */
+  private final Set<Integer> releasedGroupIds = new HashSet<>();
+
+  private final List<Runnable> sweepListeners = new ArrayList<>();
+
+  /** The number of {@link #sweepListeners} that the end of the current sweep runs. */
+  private int dueListenerCount;
+
+  /** The damage that stops the node once the current sweep has repaired all other rows. */
+  private @Nullable DamagedBlockException stopCause;
 
   private boolean sweeping;
   private long pauseNanos = MIN_PAUSE_NANOS;
@@ -71,7 +92,9 @@ final class RowRepairer {
       LocalReplicas replicas,
       NodeEnvironment environment,
       Scrubber scrubber,
-      NodeBackup backup) {
+      NodeBackup backup,
+      SalvageRunner salvages) {
+    logRepairer = new LogRowRepairer(context, environment, scrubber, salvages);
     backupRepairer = new BackupRowRepairer(context, environment, scrubber, backup);
     this.context = context;
     this.replicas = replicas;
@@ -86,15 +109,41 @@ final class RowRepairer {
   }
 
   long getRepairedRowCount() {
-    return repairedRowCount + backupRepairer.getRepairedRowCount();
+    return repairedRowCount
+        + backupRepairer.getRepairedRowCount()
+        + logRepairer.getRepairedRowCount();
+  }
+
+  /** Lets an irreparable row of the sealed replica {@code groupId} stop the node. */
+  void allowQuarantine(int groupId) {
+    releasedGroupIds.add(groupId);
+  }
+
+  /** Runs {@code listener} once the running peers have answered for all rows that are now known. */
+  void runAfterSweep(Runnable listener) {
+    sweepListeners.add(listener);
+    dueNanos = context.loop().nanoTime();
+  }
+
+  private void runListeners(int count) {
+    List<Runnable> due = List.copyOf(sweepListeners.subList(0, count));
+    sweepListeners.subList(0, count).clear();
+    due.forEach(Runnable::run);
   }
 
   /** Must be called several times a second. */
   void runTick() {
+    if (sweeping) {
+      return;
+    }
     if (scrubber.getDamagedRowCount() == 0) {
       pauseNanos = MIN_PAUSE_NANOS;
-    } else if (!sweeping && context.loop().nanoTime() - dueNanos >= 0) {
+      if (!sweepListeners.isEmpty()) {
+        runListeners(sweepListeners.size());
+      }
+    } else if (context.loop().nanoTime() - dueNanos >= 0) {
       sweeping = true;
+      dueListenerCount = sweepListeners.size();
       executor.submit(
           () -> Map.entry(scrubber.listDamagedRows(), ShardRow.readAll(store)),
           found -> {
@@ -111,12 +160,26 @@ final class RowRepairer {
     while (rows.hasNext()) {
       DamagedRow row = rows.next();
       GroupStatus status = findStatus(RowRepair.getHash(row.key()));
-      if (status != null && status.role() != GroupStatus.Role.RECOVERING) {
+      if (status != null) {
         new Repair(row, status, () -> context.loop().execute(() -> repairNextRow(rows)))
             .askNextPeer();
         return;
       }
     }
+    DamagedBlockException cause = stopCause;
+    if (cause != null) {
+      executor.submit(
+          () -> {
+            throw cause;
+          },
+          unused -> {});
+      return;
+    }
+    for (int shardId : loggedRows.keySet()) {
+      logRepairer.startRepair(
+          requireNonNull(storedShards.get(shardId)).route(), loggedRows.get(shardId));
+    }
+    loggedRows.clear();
     for (int shardId : unreplicatedRows.keySet()) {
       backupRepairer.startRepair(
           requireNonNull(storedShards.get(shardId)), unreplicatedRows.get(shardId));
@@ -125,6 +188,7 @@ final class RowRepairer {
     sweeping = false;
     dueNanos = context.loop().nanoTime() + pauseNanos;
     pauseNanos = Math.min(MAX_PAUSE_NANOS, 2 * pauseNanos);
+    runListeners(dueListenerCount);
   }
 
   private @Nullable GroupStatus findStatus(long hash) {
@@ -151,7 +215,7 @@ final class RowRepairer {
         || (replacer.isStarted(groupId) && !replacer.hasState(groupId))) {
       callback.accept(new ControlMessage.Refused("the node has no state of the shard"));
     } else if (!hasSameHistory(status, message)) {
-      callback.accept(new ControlMessage.Unavailable("the replica may have another history"));
+      callback.accept(ControlMessage.RepairRow.OTHER_HISTORY);
     } else {
       ShardRoute route = shard.getRoute();
       executor.submit(
@@ -201,12 +265,20 @@ final class RowRepairer {
     }
   }
 
+  /**
+   * A request to one member.
+   *
+   * @param comparesHistory whether the member may be outside Raft, or behind. Only a complete row
+   *     then counts
+   */
+  private record PeerQuery(int peerId, boolean comparesHistory) {}
+
   /** One attempt to repair a row, which asks each other member in turn. */
   private final class Repair {
     private final DamagedRow row;
     private final GroupStatus status;
     private final Runnable callback;
-    private final ArrayDeque<Integer> peerIds = new ArrayDeque<>();
+    private final ArrayDeque<PeerQuery> queries = new ArrayDeque<>();
 
     /** Whether a peer that was asked may have the row's records later. */
     private boolean mayBeRepairable;
@@ -215,36 +287,61 @@ final class RowRepairer {
       this.row = row;
       this.status = status;
       this.callback = callback;
-      if (status.takesPartInRaft()) {
-        peerIds.addAll(status.membership().without(context.nodeId()).getMembers());
+      for (int peerId : status.membership().without(context.nodeId()).getMembers()) {
+        queries.add(new PeerQuery(peerId, !status.takesPartInRaft()));
       }
     }
 
     void askNextPeer() {
-      Integer peerId = peerIds.poll();
-      if (peerId != null) {
-        askPeer(peerId, List.of());
-      } else if (!mayBeRepairable && status.takesPartInRaft() && backupRepairer.mayHaveRow(row)) {
+      PeerQuery query = queries.poll();
+      if (query != null) {
+        askPeer(query, List.of());
+        return;
+      }
+      if (!mayBeRepairable) {
+        handleUnreplicatedRow();
+      }
+      callback.run();
+    }
+
+    private void handleUnreplicatedRow() {
+      if (!status.takesPartInRaft()) {
+        if (row.blocksCopy() && releasedGroupIds.contains(status.shardId())) {
+          stopCause = row.cause();
+        }
+      } else if (backupRepairer.mayHaveRow(row)) {
         unreplicatedRows.put(status.shardId(), row);
-        callback.run();
-      } else if (mayBeRepairable || !row.isRequested()) {
-        callback.run();
+      } else if (logRepairer.mayHaveRow(row)) {
+        loggedRows.put(status.shardId(), row);
+      } else if (row.blocksCopy()) {
+        stopCause = row.cause();
       } else {
-        executor.submit(
-            () -> {
-              throw row.cause();
-            },
-            unused -> {});
+        scrubber.markRowLost(row.key());
       }
     }
 
-    private void askPeer(int peerId, List<Long> attemptNumbers) {
+    private void askPeer(PeerQuery query, List<Long> attemptNumbers) {
+      int peerId = query.peerId();
       HostAndPort address = context.map().findAddress(peerId);
       if (address == null || !context.replication().getPeers().isPeerAlive(peerId)) {
-        handleReply(peerId, new ControlMessage.Unavailable("the node is unreachable"), false);
+        // A rebuild does not wait for a lost node.
+        mayBeRepairable |= status.takesPartInRaft();
+        askNextPeer();
         return;
       }
-      long minIndex = requireNonNull(storedShards.get(status.shardId())).appliedIndex();
+      long minIndex =
+          query.comparesHistory()
+              ? 0
+              : requireNonNull(storedShards.get(status.shardId())).appliedIndex();
+      // The replica may have been deleted since the sweep found its status.
+      if (context.replication().getGroupStatus(status.shardId()) == null) {
+        callback.run();
+        return;
+      }
+      CommitHistory history =
+          query.comparesHistory()
+              ? context.replication().getLogs().getCommitHistory(status.shardId())
+              : null;
       executor.submit(
           () ->
               MetadataCodec.encodeValue(
@@ -255,28 +352,50 @@ final class RowRepairer {
                   .sendRequest(
                       address,
                       new ControlMessage.RepairRow(
-                          peerId, status.shardId(), status.term(), request, null),
+                          peerId,
+                          status.shardId(),
+                          history == null ? status.term() : -1,
+                          request,
+                          history),
                       REQUEST_TIMEOUT_NANOS,
-                      reply -> handleReply(peerId, reply, attemptNumbers.isEmpty())));
+                      reply -> handleReply(query, reply, attemptNumbers.isEmpty())));
     }
 
-    private void handleReply(int peerId, ControlMessage message, boolean isFirstRequest) {
+    private void handleReply(PeerQuery query, ControlMessage message, boolean isFirstRequest) {
       if (!(message instanceof ControlMessage.RepairedRow repaired)) {
-        mayBeRepairable |= !(message instanceof ControlMessage.Refused);
+        if (ControlMessage.RepairRow.isInconclusive(message)) {
+          mayBeRepairable = true;
+          dueListenerCount = 0;
+        } else if (!(message instanceof ControlMessage.Refused)) {
+          retryWithHistory(query);
+        }
         askNextPeer();
         return;
       }
       RowRepair.Reply reply =
           MetadataCodec.decodeValue(repaired.encodedReply(), RowRepair.Reply.class);
-      mayBeRepairable |= reply.status() != RowRepair.Status.DAMAGED;
       if (reply.status() == RowRepair.Status.NEEDS_CHUNK_ENDS && isFirstRequest) {
-        askPeer(peerId, reply.attemptNumbers());
-      } else if (reply.status() == RowRepair.Status.COMPLETE) {
-        replaceRow(peerId, reply);
-      } else if (reply.status() == RowRepair.Status.SUFFIX) {
-        replaceAfterWrite(peerId, reply);
+        askPeer(query, reply.attemptNumbers());
+        return;
+      }
+      mayBeRepairable |= !query.comparesHistory() && reply.status() != RowRepair.Status.DAMAGED;
+      if (reply.status() == RowRepair.Status.COMPLETE) {
+        replaceRow(query.peerId(), reply);
+      } else if (reply.status() == RowRepair.Status.SUFFIX && !query.comparesHistory()) {
+        replaceAfterWrite(query.peerId(), reply);
       } else {
+        if (reply.status() == RowRepair.Status.BEHIND) {
+          retryWithHistory(query);
+        }
         askNextPeer();
+      }
+    }
+
+    /** A member that awaits a snapshot from this node never catches up before the repair. */
+    private void retryWithHistory(PeerQuery query) {
+      if (!query.comparesHistory()) {
+        mayBeRepairable = true;
+        queries.add(new PeerQuery(query.peerId(), /* comparesHistory= */ true));
       }
     }
 

@@ -12,6 +12,8 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replaces the lost rows of one salvaged shard with the records that one node's replica has. That
@@ -19,8 +21,12 @@ import java.util.concurrent.Executors;
  * loop.
  */
 final class LostRowFetcher {
+  private static final Logger LOG = LoggerFactory.getLogger(LostRowFetcher.class);
+
   /** A peer may have to read a whole stream to find an attempt. */
   private static final long REQUEST_TIMEOUT_NANOS = 10_000_000_000L;
+
+  private static final long RETRY_DELAY_NANOS = 1_000_000_000L;
 
   private final ControlContext context;
   private final ShardReplay.Workspace workspace;
@@ -31,8 +37,12 @@ final class LostRowFetcher {
   private final Iterator<byte[]> keys;
 
   private final Runnable callback;
+  private int failedSendCount;
 
-  /** Removes each replaced row from {@code lostKeys}, which may have those of other shards too. */
+  /**
+   * Removes each replaced row from {@code lostKeys}, which may have those of other shards too. It
+   * waits for a silent node until the salvage is closed, as it is once that node is declared lost.
+   */
   LostRowFetcher(
       ControlContext context,
       ShardReplay.Workspace workspace,
@@ -74,18 +84,27 @@ final class LostRowFetcher {
                         requireNonNull(context.map().findAddress(nodeId)),
                         new ControlMessage.RepairRow(
                             nodeId, shard.route().id(), /* term= */ -1, request, shard.history()),
-                        REQUEST_TIMEOUT_NANOS,
-                        reply -> handleReply(key, attemptNumbers.isEmpty(), reply)));
+                        REQUEST_TIMEOUT_NANOS * (1 + failedSendCount),
+                        reply -> handleReply(key, attemptNumbers, reply)));
   }
 
-  private void handleReply(byte[] key, boolean isFirstRequest, ControlMessage message) {
+  private void handleReply(byte[] key, List<Long> attemptNumbers, ControlMessage message) {
+    if (ControlMessage.RepairRow.isInconclusive(message)) {
+      if (failedSendCount++ == 0) {
+        LOG.warn(
+            "The salvage of shard {} waits for node {}: {}", shard.route().id(), nodeId, message);
+      }
+      context.loop().schedule(RETRY_DELAY_NANOS, () -> requestRow(key, attemptNumbers));
+      return;
+    }
+    failedSendCount = 0;
     if (!(message instanceof ControlMessage.RepairedRow repaired)) {
       callback.run();
       return;
     }
     RowRepair.Reply reply =
         MetadataCodec.decodeValue(repaired.encodedReply(), RowRepair.Reply.class);
-    if (reply.status() == RowRepair.Status.NEEDS_CHUNK_ENDS && isFirstRequest) {
+    if (reply.status() == RowRepair.Status.NEEDS_CHUNK_ENDS && attemptNumbers.isEmpty()) {
       requestRow(key, reply.attemptNumbers());
     } else if (reply.status() == RowRepair.Status.COMPLETE) {
       keys.remove();

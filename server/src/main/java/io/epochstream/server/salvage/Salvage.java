@@ -105,26 +105,34 @@ public final class Salvage {
   }
 
   public void start() {
+    readLogs(
+        entries ->
+            Steps.forEach(
+                entries,
+                this::replayStore,
+                () -> Steps.forEach(replicaRoutes, this::extendReplica, this::replayOtherStates)));
+  }
+
+  /** Like {@link #start}, but only replays complete logs, and so copies no store. */
+  void startLogReplay() {
+    readLogs(entries -> replayRoots());
+  }
+
+  private void readLogs(Consumer<List<SalvageFiles.Entry>> callback) {
     new LogDownload(environment, readExecutor, this::fail)
         .copyLogs(
-            task.logNodeIds(),
-            copies ->
-                readExecutor.submit(
-                    () -> scanLogs(copies),
-                    entries ->
-                        Steps.forEach(
-                            entries,
-                            this::replayStore,
-                            () ->
-                                Steps.forEach(
-                                    replicaRoutes, this::extendReplica, this::replayOtherStates))));
+            task.logNodeIds(), copies -> readExecutor.submit(() -> scanLogs(copies), callback));
   }
 
   private void replayOtherStates() {
     Steps.forEach(
         environment.snapshots().listRoutes().stream().filter(this::isRequested).toList(),
         this::replaySnapshot,
-        () -> Steps.forEach(listRootIds(), this::replayRoot, this::finish));
+        this::replayRoots);
+  }
+
+  private void replayRoots() {
+    Steps.forEach(listRootIds(), this::replayRoot, this::finish);
   }
 
   /** Returns whether this salvage is the one that the constructor's arguments would start. */
@@ -172,6 +180,18 @@ public final class Salvage {
                 .thenComparingInt(stored -> stored.shard().countDamagedStreams()))
         .map(stored -> new Rows(stored.store(), stored.storedRoute()))
         .orElse(null);
+  }
+
+  /** Returns the states of {@code groupId} that this salvage has reached within {@code history}. */
+  List<Rows> listRows(int groupId, CommitHistory history) {
+    return storedShards.stream()
+        .filter(
+            stored ->
+                stored.shard().route().id() == groupId
+                    && stored.shard().origin() == Origin.DAMAGED_FILES
+                    && !stored.shard().history().contradicts(history))
+        .map(stored -> new Rows(stored.store(), stored.storedRoute()))
+        .toList();
   }
 
   /** Stops, deletes the temporary files, and then runs {@code callback}. */

@@ -3,6 +3,7 @@ package io.epochstream.server.salvage;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.network.NodeSurvey;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.server.backup.BackupEnvironment;
 import java.util.List;
@@ -18,6 +19,10 @@ public final class SalvageRunner {
   private final SalvageEnvironment environment;
   private final BackupEnvironment backup;
   private @Nullable Salvage salvage;
+
+  /** Whether a rebuild has asked for a salvage within {@link #IDLE_TIMEOUT_NANOS}. */
+  private boolean isRebuilding;
+
   private boolean closing;
   private int readerCount;
   private Cancellable idleTimer = () -> {};
@@ -32,6 +37,7 @@ public final class SalvageRunner {
    * returned once.
    */
   public NodeSurvey.Salvage pollSalvage(NodeSurvey.Task task, List<ShardRoute> replicaRoutes) {
+    isRebuilding = true;
     restartIdleTimer();
     if (salvage != null && salvage.matches(task, replicaRoutes)) {
       NodeSurvey.Salvage report = salvage.pollReport(task.backups());
@@ -46,6 +52,47 @@ public final class SalvageRunner {
       salvage.start();
     }
     return NodeSurvey.Salvage.RUNNING;
+  }
+
+  /**
+   * Starts to replay this node's log for the running shard {@code route}, unless a rebuild needs
+   * the temporary files. Returns null until the replay has ended, and no state if it has failed.
+   */
+  public @Nullable List<Salvage.Rows> pollLogReplay(ShardRoute route, CommitHistory history) {
+    if (isRebuilding) {
+      return null;
+    }
+    restartIdleTimer();
+    NodeSurvey.Task task =
+        new NodeSurvey.Task(
+            NodeSurvey.Action.INSPECT,
+            List.of(route),
+            List.of(environment.context().nodeId()),
+            0,
+            /* acceptsUnstampedSegments= */ false,
+            List.of(),
+            List.of(),
+            /* defersQuarantine= */ false);
+    if (salvage != null && salvage.matches(task, List.of())) {
+      return switch (salvage.pollReport(List.of()).state()) {
+        case RUNNING -> null;
+        case FINISHED -> salvage.listRows(route.id(), history);
+        case FAILED -> List.of();
+      };
+    }
+    closeSalvage();
+    if (salvage == null && !closing) {
+      salvage = new Salvage(environment, backup, task, List.of());
+      salvage.startLogReplay();
+    }
+    return null;
+  }
+
+  /** Deletes the result of {@link #pollLogReplay}, so that the next one has the later entries. */
+  public void closeLogReplay() {
+    if (!isRebuilding) {
+      closeSalvage();
+    }
   }
 
   /** See {@link Salvage#findRows}. */
@@ -64,7 +111,16 @@ public final class SalvageRunner {
 
   private void restartIdleTimer() {
     idleTimer.cancel();
-    idleTimer = environment.context().loop().schedule(IDLE_TIMEOUT_NANOS, this::closeSalvage);
+    idleTimer =
+        environment
+            .context()
+            .loop()
+            .schedule(
+                IDLE_TIMEOUT_NANOS,
+                () -> {
+                  isRebuilding = false;
+                  closeSalvage();
+                });
   }
 
   private void closeSalvage() {

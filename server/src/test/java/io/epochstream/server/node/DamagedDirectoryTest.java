@@ -41,7 +41,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -302,19 +301,49 @@ class DamagedDirectoryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void recordWithoutAnIntactCopyCostsOnlyItsStream(int nodeCount) throws IOException {
+    List<Path> nodes = copyCluster(nodeCount == 1 ? singleNode : ownNodes, "own");
+    DirectoryFixtures.releaseLogs(nodes, "--io-threads=1");
+    for (Path node : nodes) {
+      flipBit(node.resolve(RECORD_FILE), formatRecord("own", 7));
+    }
+    List<String> expected = new ArrayList<>(listExpectedRecords("own"));
+    expected.set(7, "409");
+
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      URI url = cluster.getUrls().get(0);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () -> {
+                assertThat(readStreams(url)).isEqualTo(expected);
+                assertThat(sendRequest(url, "GET", "/v1/stream/s7", "").body())
+                    .contains("has lost the record");
+              });
+      assertThat(sendRequest(url, "DELETE", "/v1/stream/s7", "").statusCode()).isEqualTo(204);
+    }
+    assertThat(nodes)
+        .noneMatch(node -> Files.exists(node.resolve("store").resolve(CorruptionMarker.FILE_NAME)));
+  }
+
   @Test
-  void readOfARecordThatNoReplicaHasStopsTheNodeForARebuild() throws Exception {
-    Path node = DirectoryFixtures.writeCluster(directory.resolve("single"), 1, "own").get(0);
-    flipBit(node.resolve(RECORD_FILE), formatRecord("own", 7));
-    EmbeddedCluster cluster = startNodes(List.of(node));
-    URI url = cluster.getUrls().get(0);
-    var unused = CompletableFuture.runAsync(() -> sendRequest(url, "GET", "/v1/stream/s7", ""));
+  void copyOfARecordWithoutAnIntactCopyStopsItsSourceForARebuild() throws Exception {
+    List<Path> nodes = copyCluster(ownNodes, "own");
+    DirectoryFixtures.releaseLogs(nodes, "--io-threads=1");
+    for (Path node : nodes.subList(0, 2)) {
+      flipBit(node.resolve(RECORD_FILE), formatRecord("own", 7));
+    }
+    MoreFiles.deleteRecursively(nodes.get(2).resolve(DataDirectory.STORE_NAME));
 
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(() -> Files.exists(node.resolve("store").resolve(CorruptionMarker.FILE_NAME)));
-
-    assertThatThrownBy(cluster::close).hasStackTraceContaining("fails its checksum");
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      await().atMost(Duration.ofMinutes(1)).until(() -> !cluster.getFailures().isEmpty());
+      KnownIssues.expectFailure(
+          "A copy of a shard with an irreparable record quarantines its source's whole store",
+          "fails its checksum",
+          () -> assertThat(cluster.getFailures()).isEmpty());
+    }
   }
 
   /** The backup has the first damaged record in a base, and the second in its log. */

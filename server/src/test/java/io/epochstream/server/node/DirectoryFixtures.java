@@ -167,6 +167,23 @@ final class DirectoryFixtures {
     Files.write(file, contents);
   }
 
+  /** Leaves the stores of the stopped {@code nodes} as the only copies of their records. */
+  static void releaseLogs(List<Path> nodes, String... options) throws IOException {
+    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, options)) {
+      // The next start follows a segment of this size with a new one.
+      for (int i = 0; i < 4; i++) {
+        createStream(cluster.getUrls().get(0), "/v1/stream/large" + i, "x".repeat(512 << 10));
+      }
+      waitForFollowers(cluster);
+    }
+    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, options)) {
+      waitForFollowers(cluster);
+    }
+    for (Path node : nodes) {
+      Files.delete(node.resolve("0000000000000000000.wal"));
+    }
+  }
+
   /** Truncates {@code file} at the first occurrence of {@code text}. */
   static void truncateFile(Path file, String text) throws IOException {
     byte[] contents = Files.readAllBytes(file);

@@ -12,7 +12,6 @@ import io.epochstream.storage.CorruptionMarker;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.FileDisk;
-import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
@@ -124,25 +123,16 @@ class NodeSupervisorTest {
   }
 
   @Test
-  void rowWithoutAnotherCopyRestartsTheNodeForARebuild() throws Exception {
+  void rowWithoutAnotherCopyIsRepairedFromACompleteLog() throws Exception {
     createStream(url, "/v1/stream/damaged", "acknowledged");
     supervisor.close();
     run.get(1, TimeUnit.MINUTES);
     DirectoryFixtures.flipBit(directory.resolve("store/0000000000.chunks"), "acknowledged");
     startSupervisor();
 
-    var unused =
-        CompletableFuture.runAsync(() -> sendRequest(url, "GET", "/v1/stream/damaged", ""));
-    waitUntil(() -> Files.exists(directory.resolve("quarantine/damaged-0001")));
-    KnownIssues.expectFailure(
-        "A read of a record without any intact copy quarantines the node's whole store",
-        "not to exist",
-        () -> assertThat(directory.resolve("quarantine")).doesNotExist());
-    waitUntil(() -> sendRequest(url, "GET", "/v1/node", "").body().contains("RECOVERING"));
-    RebuildFixture.runRebuild(url, "acceptDataLoss=true");
-
     waitUntil(
         () -> sendRequest(url, "GET", "/v1/stream/damaged", "").body().equals("acknowledged"));
+    assertThat(directory.resolve("quarantine")).doesNotExist();
     assertThat(fatalFailure).isNotDone();
   }
 

@@ -90,6 +90,24 @@ final class RebuildFixture implements AutoCloseable {
     return report;
   }
 
+  /**
+   * Runs rounds until the rebuild is complete. Returns false if a node fails first, as it does
+   * before it quarantines its store.
+   */
+  boolean tryRebuild(String query) {
+    String target = "/v1/cluster/rebuild?acceptDataLoss=true&" + query;
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(
+            () ->
+                !failures.isEmpty()
+                    || DirectoryFixtures.sendRequest(url, "POST", target, "")
+                        .body()
+                        .contains(RebuildReport.State.COMPLETE.name()));
+    return failures.isEmpty();
+  }
+
   /** Leaves the marker of a read that has found damage in the store of {@code node}. */
   static void markStoreCorrupt(Path node) throws IOException {
     Files.writeString(

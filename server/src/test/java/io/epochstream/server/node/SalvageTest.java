@@ -30,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -295,6 +296,26 @@ class SalvageTest {
   @Test
   void reportCountsTheDamagedStreamsThatItDoesNotName() throws IOException {
     List<Path> nodes = copyCluster(singleNode);
+    writeManyDamagedStreams(nodes);
+    deleteLog(nodes.get(0));
+
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      assertUnlistedStreamsAreCounted(cluster.rebuild(""));
+    }
+  }
+
+  @Test
+  void previewCountsTheDamagedStreamsOfARunningReplica() throws IOException {
+    List<Path> nodes = copyCluster(threeNodes);
+    writeManyDamagedStreams(nodes);
+
+    try (RebuildFixture cluster = new RebuildFixture(nodes.subList(0, 1))) {
+      assertUnlistedStreamsAreCounted(
+          RebuildFixture.runRebuild(cluster.getUrl(), "lostNodes=2,3&withoutMajority=true"));
+    }
+  }
+
+  private static void writeManyDamagedStreams(List<Path> nodes) throws IOException {
     List<String> names =
         IntStream.range(0, 100_000)
             .mapToObj(i -> "many" + i)
@@ -305,20 +326,84 @@ class SalvageTest {
       for (String name : names) {
         DirectoryFixtures.createStream(cluster.getUrls().get(0), "/v1/stream/" + name, "lost");
       }
+      DirectoryFixtures.waitForFollowers(cluster);
     }
-    deleteLog(nodes.get(0));
     for (Path file : MoreFiles.listFiles(nodes.get(0).resolve("store"))) {
       if (file.toString().endsWith(".chunks")) {
         Files.writeString(
             file, Files.readString(file, ISO_8859_1).replace("lost", "LOST"), ISO_8859_1);
       }
     }
+  }
+
+  private static void assertUnlistedStreamsAreCounted(RebuildReport report) {
+    assertThat(report.ranges().get(0).damagedStreams()).hasSize(NodeSurvey.MAX_LISTED_STREAMS);
+    assertThat(report.notes()).anyMatch(note -> note.contains("3 more streams of shard 1"));
+  }
+
+  /** Node 3 is lost. Each other record is damaged on one survivor, and s7 perhaps on both. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedSurvivorsRepairEachOther(boolean hasCommonDamage) throws IOException {
+    List<Path> nodes = copyCluster(threeNodes);
+    DirectoryFixtures.releaseLogs(nodes, "--io-threads=1");
+    for (int index = 0; index < DirectoryFixtures.STREAM_COUNT; index++) {
+      flipRecord(nodes.get(index % 2), formatRecord("own", index));
+    }
+    List<String> expected = new ArrayList<>(EXPECTED_RECORDS);
+    if (hasCommonDamage) {
+      flipRecord(nodes.get(0), formatRecord("own", 7));
+      expected.set(7, "409");
+    }
+    List<Path> survivors = nodes.subList(0, 2);
+
+    if (hasCommonDamage) {
+      // Each survivor may stop once, and then quarantines its store.
+      for (int start = 0; start < survivors.size(); start++) {
+        try (RebuildFixture cluster = new RebuildFixture(survivors)) {
+          var unused = cluster.tryRebuild("lostNodes=3");
+        }
+      }
+    }
+    try (RebuildFixture cluster = new RebuildFixture(survivors)) {
+      assertThat(RebuildFixture.runRebuild(cluster.getUrl(), "lostNodes=3").ranges())
+          .flatExtracting(RebuildReport.RangeReport::damagedStreams)
+          .isSubsetOf(hasCommonDamage ? List.of("s7") : List.of());
+      cluster.rebuild("lostNodes=3");
+      assertThat(readStreams(cluster.getUrl())).isEqualTo(expected);
+    }
+  }
+
+  /** The later store has the late stream, and has lost all records that the earlier one has. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlierStateReplacesOneWithMoreDamagedStreamsUnlessThatIsKept(boolean keepsDamagedShards)
+      throws IOException {
+    List<Path> nodes = copyCluster(singleNode);
+    Path node = nodes.get(0);
+    Path earlier = copyDirectories(nodes, directory.resolve("earlier")).get(0);
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      createLateStream(cluster.getUrls().get(0));
+    }
+    deleteLog(earlier);
+    replacePath(earlier, node.resolve("quarantine/damaged-0001"));
+    for (int index = 0; index < DirectoryFixtures.STREAM_COUNT; index++) {
+      flipRecord(node, formatRecord("own", index));
+    }
+    deleteLog(node);
 
     try (RebuildFixture cluster = new RebuildFixture(nodes)) {
-      RebuildReport report = cluster.rebuild("");
+      RebuildReport report = cluster.rebuild("keepDamagedShards=" + keepsDamagedShards);
 
-      assertThat(report.ranges().get(0).damagedStreams()).hasSize(NodeSurvey.MAX_LISTED_STREAMS);
-      assertThat(report.notes()).anyMatch(note -> note.contains("3 more streams of shard 1"));
+      assertThat(report.notes().stream().anyMatch(note -> note.contains("--keep-damaged-shards")))
+          .isEqualTo(!keepsDamagedShards);
+      assertThat(sendRequest(cluster.getUrl(), "GET", "/v1/stream/late", "").statusCode())
+          .isEqualTo(keepsDamagedShards ? 200 : 404);
+      assertThat(readStreams(cluster.getUrl()))
+          .isEqualTo(
+              keepsDamagedShards
+                  ? Collections.nCopies(DirectoryFixtures.STREAM_COUNT, "409")
+                  : EXPECTED_RECORDS);
     }
   }
 

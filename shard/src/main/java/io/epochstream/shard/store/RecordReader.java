@@ -121,7 +121,8 @@ public final class RecordReader {
       range.scan(
           reader, (key, value) -> checkIntact(value) && countRow(visitor.visitRow(key, value)));
     } catch (DamagedBlockException e) {
-      reachedDamagedRow = true;
+      reachedLostRow |= e.isLost();
+      reachedDamagedRow |= !e.isLost();
     }
   }
 

@@ -67,11 +67,15 @@ public final class RecordRows {
     for (KeyRange range : RowKind.listShardRanges(Table.CHUNKS, route)) {
       if (!isReadable(() -> range.scan(reader, (key, value) -> true))) {
         reader.scanSizes(
-            range.toBounds(),
-            row -> isReadable(() -> reader.get(Table.CHUNKS, row.key())) || keys.add(row.key()));
+            range.toBounds(), row -> !isDamagedRow(reader, row.key()) || keys.add(row.key()));
       }
     }
     return keys;
+  }
+
+  /** Returns whether the block of the commit row or chunk {@code key} is damaged. Blocks. */
+  public static boolean isDamagedRow(KeyValueReader reader, byte[] key) {
+    return !isReadable(() -> reader.get(Table.CHUNKS, key));
   }
 
   private static boolean isReadable(Runnable read) {

@@ -129,6 +129,15 @@ public final class RowRepair {
     }
   }
 
+  /** Requests the row {@code key} of {@code store} from the local store {@code source}. */
+  public static Reply assembleRow(
+      KeyValueStore store, byte[] key, KeyValueStore source, ShardRoute route, long minIndex) {
+    Reply reply = answerRequest(source, route, createRequest(store, key, List.of(), minIndex));
+    return reply.status() == Status.NEEDS_CHUNK_ENDS
+        ? answerRequest(source, route, createRequest(store, key, reply.attemptNumbers(), minIndex))
+        : reply;
+  }
+
   private Reply assembleChunk(Request request, long storedIndex) {
     long attemptNumber = RowKind.getNumber(request.key(), 1);
     long endSequence = getEnd(request.key());

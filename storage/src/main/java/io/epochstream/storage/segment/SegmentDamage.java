@@ -31,11 +31,15 @@ final class SegmentDamage {
   private final Disk disk;
   private final Map<Integer, DamagedSegment> segments = new TreeMap<>();
   private final Map<byte[], RowLocation> rows = new TreeMap<>(Arrays::compareUnsigned);
+
+  // Subsets of the keys of rows.
+  private final Set<byte[]> copiedKeys = new TreeSet<>(Arrays::compareUnsigned);
+  private final Set<byte[]> lostKeys = new TreeSet<>(Arrays::compareUnsigned);
+
   private volatile boolean repairable;
 
   private static final class DamagedSegment {
     final DamagedBlockException cause;
-    boolean isRequested;
 
     /** Whether all its rows are moved, deleted or in {@link #rows}. */
     boolean isEvacuated;
@@ -91,12 +95,23 @@ final class SegmentDamage {
   }
 
   /** Its segment must have been reported. */
-  synchronized void addRow(byte[] key, RowLocation location, boolean isRequested) {
-    DamagedSegment segment = segments.get(location.block().segmentId());
-    if (segment != null) {
-      segment.isRequested |= isRequested;
+  synchronized void addRow(byte[] key, RowLocation location, boolean blocksCopy) {
+    if (segments.containsKey(location.block().segmentId())) {
       rows.put(key, location);
+      if (blocksCopy) {
+        copiedKeys.add(key);
+      }
     }
+  }
+
+  synchronized void markRowLost(byte[] key) {
+    if (rows.containsKey(key)) {
+      lostKeys.add(key);
+    }
+  }
+
+  synchronized boolean isRowLost(byte[] key) {
+    return lostKeys.contains(key);
   }
 
   synchronized @Nullable RowLocation findRow(byte[] key) {
@@ -104,7 +119,10 @@ final class SegmentDamage {
   }
 
   synchronized void removeRow(byte[] key, RowLocation location) {
-    rows.remove(key, location);
+    if (rows.remove(key, location)) {
+      copiedKeys.remove(key);
+      lostKeys.remove(key);
+    }
   }
 
   synchronized int getRowCount() {
@@ -117,7 +135,7 @@ final class SegmentDamage {
             row -> {
               DamagedSegment segment =
                   requireNonNull(segments.get(row.getValue().block().segmentId()));
-              return new DamagedRow(row.getKey(), segment.isRequested, segment.cause);
+              return new DamagedRow(row.getKey(), copiedKeys.contains(row.getKey()), segment.cause);
             })
         .toList();
   }

@@ -117,6 +117,11 @@ final class SegmentScrubber implements Scrubber {
   }
 
   @Override
+  public void markRowLost(byte[] key) {
+    damage.markRowLost(key);
+  }
+
+  @Override
   public boolean replaceRow(byte[] key, byte[] value) {
     RowLocation location = damage.findRow(key);
     if (location == null) {
@@ -189,7 +194,7 @@ final class SegmentScrubber implements Scrubber {
       try {
         rows.put(location, new Mutation.Put(Table.CHUNKS, key, files.readValue(key, location)));
       } catch (DamagedBlockException e) {
-        damage.addRow(key, location, /* isRequested= */ false);
+        damage.addRow(key, location, /* blocksCopy= */ false);
       }
     }
     if (++stepRowCount >= INDEX_ROWS_PER_STEP || stepBytes >= STEP_BYTES) {

@@ -226,17 +226,17 @@ public final class SegmentedStore implements KeyValueStore {
   }
 
   /** A view may still locate a row in a damaged block after its repair. */
-  private byte[] readValue(byte[] key, RowLocation location) {
+  private byte[] readValue(byte[] key, RowLocation location, boolean isCopy) {
     try {
       return files.readValue(key, location);
     } catch (DamagedBlockException e) {
       RowLocation current = RowLocation.find(index, key);
       if (location.equals(current)) {
-        files.damage.addRow(key, location, /* isRequested= */ true);
+        files.damage.addRow(key, location, /* blocksCopy= */ isCopy);
       } else if (current != null) {
-        return readValue(key, current);
+        return readValue(key, current, isCopy);
       }
-      throw e;
+      throw files.damage.isRowLost(key) ? e.toLost() : e;
     }
   }
 
@@ -297,7 +297,7 @@ public final class SegmentedStore implements KeyValueStore {
         return indexView.get(table, key);
       }
       RowLocation location = RowLocation.find(indexView, key);
-      return location == null ? null : readValue(key, location);
+      return location == null ? null : readValue(key, location, /* isCopy= */ false);
     }
 
     @Override
@@ -310,7 +310,9 @@ public final class SegmentedStore implements KeyValueStore {
           indexView,
           fromKey,
           toKey,
-          (key, location) -> visitor.visitRow(key, readValue(key, RowLocation.decode(location))));
+          (key, location) ->
+              visitor.visitRow(
+                  key, readValue(key, RowLocation.decode(location), /* isCopy= */ false)));
     }
 
     @Override
@@ -321,7 +323,12 @@ public final class SegmentedStore implements KeyValueStore {
     @Override
     public BulkScan openBulkScan(List<KeyBounds> ranges, byte[] position) {
       return new SegmentScan(
-          indexView, files, SegmentedStore.this::readValue, index::flush, ranges, position);
+          indexView,
+          files,
+          (key, location) -> readValue(key, location, /* isCopy= */ true),
+          index::flush,
+          ranges,
+          position);
     }
 
     @Override

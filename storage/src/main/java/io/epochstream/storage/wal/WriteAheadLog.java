@@ -189,6 +189,12 @@ public final class WriteAheadLog implements AutoCloseable {
         .toList();
   }
 
+  /** Returns whether the log on {@code disk} has released no segment. Blocks. */
+  public static boolean hasFirstSegment(Disk disk) {
+    return Segment.listFileNames(disk).stream()
+        .anyMatch(name -> Segment.parseBasePosition(name) == 0);
+  }
+
   private static boolean describesLogEnd(String fileName) {
     return fileName.equals(LogEndFile.FILE_NAME) || BlockCopy.FILE_NAMES.contains(fileName);
   }

@@ -581,6 +581,32 @@ class ContinuousBackupTest {
     assertRecords(isLog ? earlyCounts : ledger.getAcknowledgedCounts());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebuildBeforeTheFirstBaseUsesTheRestoredBackupWhileItExists(boolean isDeleted) {
+    startCluster(BackupSettings.DEFAULTS, ControllerSettings.DEFAULTS);
+    cluster.runFor(Duration.ofSeconds(5));
+    ledger.stop();
+    Map<String, Long> counts = ledger.getAcknowledgedCounts();
+    cluster.runFor(MAX_LOSS);
+    cluster.objectStores.refuseWrites(key -> key.contains("/bases/"));
+    restoreCluster(Long.MAX_VALUE);
+    cluster.runFor(MAX_LOSS);
+    if (isDeleted) {
+      getStore().deleteObjects(getStore().listAllKeys());
+    }
+
+    RebuildReport report = ClusterFixture.rebuildCluster(cluster, eraseAllReplicas());
+
+    assertThat(listSourceKinds(report))
+        .containsOnly(isDeleted ? Rebuild.SourceKind.NONE : Rebuild.SourceKind.BACKUP);
+    if (isDeleted) {
+      assertThat(report.notes()).anyMatch(note -> note.contains(url + ", from which"));
+    } else {
+      assertRecords(counts);
+    }
+  }
+
   @Test
   void damagedShardDelaysTheRestoreOfNoOther() {
     startCluster(BackupSettings.DEFAULTS, ControllerSettings.DEFAULTS);
