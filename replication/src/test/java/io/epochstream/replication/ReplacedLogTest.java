@@ -13,7 +13,9 @@ import io.epochstream.storage.wal.HardState;
 import io.epochstream.storage.wal.LogEntry;
 import io.epochstream.storage.wal.ReleasedLogWriter;
 import io.epochstream.storage.wal.ScannedLog;
+import io.epochstream.testsupport.KnownIssues;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,7 +62,34 @@ class ReplacedLogTest {
     assertThat(log.findProvenIndex()).isEqualTo(expectedProvenIndex);
   }
 
+  /** With an intact header, these logs are the first case above. */
+  @Test
+  void replacedLogWithADamagedHeaderFillsAGap() throws Exception {
+    MemoryDisk replaced = writeLog("1:2 1:3", 1);
+    String fileName = "0000000000000000000.wal";
+    byte[] contents = replaced.readFile(fileName);
+    contents[0] ^= 1;
+    replaced.replaceFile(fileName, contents);
+    SalvagedLog log =
+        new SalvagedLog(
+            GROUP_ID,
+            SalvagedLog.Start.ORIGIN,
+            new SalvageLogs(
+                List.of(scanLog("1:1 1:4", 0)), List.of(new ScannedLog(replaced, OWNER))));
+
+    assertThat(log.readEntries()).isNotEmpty();
+
+    KnownIssues.expectFailure(
+        "A salvage can recover less from a damaged log that an earlier salvage replaced",
+        "expected: 4L but was: 1L",
+        () -> assertThat(log.summarize().last().index()).isEqualTo(4));
+  }
+
   private static ScannedLog scanLog(String entries, long hardStateTerm) {
+    return new ScannedLog(writeLog(entries, hardStateTerm), OWNER);
+  }
+
+  private static MemoryDisk writeLog(String entries, long hardStateTerm) {
     MemoryDisk disk = new MemoryDisk();
     ReleasedLogWriter writer = new ReleasedLogWriter(disk, OWNER);
     writer.saveHardState(GROUP_ID, new HardState(hardStateTerm, HardState.NO_VOTE));
@@ -75,6 +104,6 @@ class ReplacedLogTest {
               fields[2].getBytes(UTF_8)));
     }
     writer.endBlock();
-    return new ScannedLog(disk, OWNER);
+    return disk;
   }
 }

@@ -384,9 +384,6 @@ final class RowRepairer {
       } else if (reply.status() == RowRepair.Status.SUFFIX && !query.comparesHistory()) {
         replaceAfterWrite(query.peerId(), reply);
       } else {
-        if (reply.status() == RowRepair.Status.BEHIND) {
-          retryWithHistory(query);
-        }
         askNextPeer();
       }
     }

@@ -20,7 +20,7 @@ public final class SalvageRunner {
   private final BackupEnvironment backup;
   private @Nullable Salvage salvage;
 
-  /** Whether a rebuild has asked for a salvage within {@link #IDLE_TIMEOUT_NANOS}. */
+  /** Whether a rebuild has asked for a salvage within {@link #IDLE_TIMEOUT_NANOS}, or reads it. */
   private boolean isRebuilding;
 
   private boolean closing;
@@ -118,7 +118,7 @@ public final class SalvageRunner {
             .schedule(
                 IDLE_TIMEOUT_NANOS,
                 () -> {
-                  isRebuilding = false;
+                  isRebuilding &= readerCount > 0;
                   closeSalvage();
                 });
   }
