@@ -35,7 +35,7 @@ Only the guarantee for A forces the delay in B. Requiring right clocks at the st
 | Witness | Effect | State |
 | --- | --- | --- |
 | An object store's `Date` header | Separates both pairs, unless that clock has the same error | Not built, because no node uses an object store yet |
-| The kernel's boot id and uptime | Would count the downtime of a process, but not of a machine. Both pairs remain | Not built |
+| The kernel's boot id and uptime | Counts the downtime of a process, but not of a machine. Both pairs remain | Built, from feature level 3 |
 | A client's `Date` header | Browsers cannot send it, and workers often share the nodes' time source | Rejected |
 
 **Tests.** `DeadlineTest.fixedExpiryWaitsForTheRealTimeAfterAFoundingWithClocksHoursAhead` and `fixedExpiryOfANewStreamIgnoresEarlierDowntime`, as expected failures.
@@ -43,6 +43,9 @@ Only the guarantee for A forces the delay in B. Requiring right clocks at the st
 **Check.** An independent model-run review found that the first argument holds. Believing a brief reading of any size only exchanges the early expiry for one that never passes.
 That limit is in the [fault model](../../docs/guarantees.md#other-limits).
 
-The second argument covers only the time in which all machines are off, so that issue stays open. A shard also loses the downtime of processes on running machines, and up to a minute at each
-split or restarted leader, and these add up for its lifetime. A better rule weakens no promise: store the kernel's boot id and uptime with the shard time, and count the difference
-after a restart in the same boot. A replica or node that kept running can report the elapsed time too. Only a power loss of all machines then needs an outside clock.
+The second argument covers only the time in which all machines are off, so that issue stays open.
+
+**The fix for processes.** A shard also lost the downtime of processes on running machines, and up to a minute at each split or restarted leader. Each leader now logs its machine's monotonic clock once, and the shard row keeps the last eight.
+When one of those nodes leads again in the same boot, the lowest offset rises by the time that the shard has missed, but not above the wall clock. A reading below the lowest offset drops the clocks, because it may include that time already.
+It costs one log entry per term. A stream that existed during the downtime is still late by it, because its next check is in shard time; hourly checks would cost a log entry for each stream.
+`DeadlineTest.fixedExpiryCountsTheDowntimeOfProcesses` tests it. Only a power loss of all machines needs an outside clock.

@@ -82,6 +82,7 @@ public final class Node {
 
     shardContext.setClusterId(ClusterIds.getFeedId(identity.clusterId()));
     shardContext.setRestoreId(ClusterIds.getRestoreId(identity.clusterId()));
+    shardContext.machineClock = () -> machineClock.readForNode(identity.nodeId());
     log.setDelayShareSource(shardContext::getDelayShare);
     if (!Feature.BOOT_WITNESS.isEnabledAt(map.getFeatureLevel().level())) {
       witness.clearBounds();
