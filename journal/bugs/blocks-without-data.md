@@ -10,7 +10,7 @@
 
 **Still open.** A new reader at the tail needs the id to notice a delete, so that library delivers one empty message. Its resume has none.
 
-**Wrong guesses.** A `start` event for every first id changed the documented sequence of events, and broke the tests that read it.
+**Wrong guesses.** A `start` event for every first id changed the documented sequence of events, and broke the tests that read it. A second try, only for readers that get the empty block, still broke nine.
 `tail` took the first id for a sign that a node had accepted its request, and now takes the headers.
 
-**Tests.** `SseWriterTest`.
+**Tests.** `SseWriterTest`, which also has the expected failure.

@@ -27,3 +27,6 @@ and the latter limit after immediate failures. The 403 has a plain test there.
 **Fixed** in the node, which now sends each result as a line when it is ready. The client keeps its short timeouts, and each resend has only the appends without
 a result, under one deadline. A batch whose results are all ready within 10 ms still gets one JSON document in one write. A proxy that ignores `X-Accel-Buffering` and buffers the
 response brings the old delay back. Tests: `append-isolation.test.js` and `BatchResultStreamTest`.
+
+**Still open** behind such a proxy, without WebSockets. With 10 of 40 appends for an unavailable shard, the others took 3.6 to 28 s against a mock. No response
+arrives before the node's 5 s, so the client cannot tell which appends to separate. `append-requests.test.js` has the expected failure.

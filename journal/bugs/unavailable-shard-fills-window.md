@@ -12,6 +12,9 @@ Separately, the memory for the requests of disconnected clients was shared, so o
 
 **Wrong guess.** That the server's limit should ignore the bytes that reads request. That would have removed the 429, but not the wait.
 
+**Not explained.** One plain append of `RollingUpgradeTest` once got such a 503 on a starved machine, without an unavailable shard. With random pauses of up to 1.2 s
+and rolling restarts, none of about 57,000 appends waited over 2.5 s.
+
 **Cost.** Abandoned requests can take 1.5 times the memory.
 
 **Tests.** `SessionGuardTest.relayedReadsOfALeaderlessShardDoNotFillTheConnectionsWindow`, `RequestMemoryTest.abandonedRequestsOfOneShardGetNoneOfAnotherRefused`.

@@ -1,6 +1,7 @@
 // Without WebSockets, appends share requests. A mock of `fetch` and fake timers stand in for nodes and browsers.
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
+import { expectFailure } from "./support/known-issues.js";
 
 vi.mock("../src/web-socket.js", () => ({ SUPPORTS_SOCKETS: false }));
 
@@ -82,6 +83,21 @@ test("an unavailable shard delays no other append of its request", async () => {
   expect(unavailable.error.isRetryable).toBe(true);
   expect(unavailable.durationMs).toBeGreaterThanOrEqual(WRITE_TIMEOUT_MS);
   expect(unavailable.durationMs).toBeLessThan(WRITE_TIMEOUT_MS + 10_000);
+});
+
+test("an unavailable shard delays no other append behind a proxy that buffers responses", async () => {
+  const streams = Array.from({ length: 40 }, (_, index) => (index % 4 === 0 ? "unavailable" : "available"));
+  const results = await appendInBatch(streams, async (request) => {
+    const response = await respondDuringOutage(request);
+    return new Response(await response.text(), response);
+  });
+  const available = results.filter((_, index) => streams[index] === "available");
+  expect(available.filter(({ error }) => error)).toEqual([]);
+  await expectFailure(
+    "An unavailable shard delays other appends behind a buffering proxy",
+    /less than 3500/,
+    () => expect(Math.max(...available.map(({ durationMs }) => durationMs))).toBeLessThan(3500),
+  );
 });
 
 test("each append ends with its first status other than 503", async () => {

@@ -15,6 +15,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.DelayBudget;
+import io.epochstream.testsupport.KnownIssues;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -250,5 +251,24 @@ class SseWriterTest extends HttpConnectionFixture {
 
     assertThat(text).contains(": keep-alive\n");
     assertThat(text.contains("\n\n")).isEqualTo(hasBlock);
+  }
+
+  @Test
+  void newReaderOfAnEmptyStreamGetsNoBlockWithoutData() throws Exception {
+    sendText("GET /v1/events?stream=s HTTP/1.1\r\n\r\n");
+    StreamInfo stream =
+        new StreamInfo("s", 1, "application/json", 0, 0, false, null, Expiry.NEVER, "", 0, 0);
+    cluster.subscribers.get(0).onChange(new StreamChange.Snapshot(stream, List.of()));
+    cluster.sendResponse(new Response.Described(stream));
+    String text = readText();
+    assertThat(text).contains("\nid: ");
+
+    KnownIssues.expectFailure(
+        "`fetch-event-source` delivers one empty message",
+        "each block has data",
+        () ->
+            assertThat(!text.contains("\n\n") || text.contains("data: "))
+                .as("each block has data")
+                .isTrue());
   }
 }
