@@ -10,4 +10,4 @@ An independent model-run test found it on real processes.
 
 **Cost.** The refusal for a silent member takes 10 s instead of 2. Both commands first read the status.
 
-**Tests.** `ControlClientTest`.
+**Tests.** `LargeClusterTest`.

@@ -33,6 +33,12 @@ public final class JoinClient {
    */
   private static final int ATTEMPTS_PER_SEED_REQUEST = 16;
 
+  /** A node that takes this long for a request is probably overloaded with other joins. */
+  private static final long SLOW_REQUEST_NANOS = 1_000_000_000L;
+
+  /** Long enough for a third of a core to run the TLS handshakes of 3,000 nodes. */
+  private static final long MAX_BACKOFF_NANOS = 180_000_000_000L;
+
   private final EventLoop loop;
   private final Network network;
   private final NodeInfo node;
@@ -43,6 +49,13 @@ public final class JoinClient {
   private String progress = "they have not answered yet";
   private VersionRange featureLevels = Feature.SUPPORTED_LEVELS;
   private int attemptCount;
+  private final Backoff seedBackoff = new Backoff();
+  private final Backoff sourceBackoff = new Backoff();
+
+  /** The backoff of the nodes that the current attempt asks. */
+  private Backoff currentBackoff = seedBackoff;
+
+  private long nextSeedRequestNanos;
 
   /** The node that the founder named as the source of the first map, or null. */
   private @Nullable HostAndPort source;
@@ -87,12 +100,16 @@ public final class JoinClient {
   }
 
   private void queryNodes(List<HostAndPort> addresses) {
+    long startNanos = loop.nanoTime();
     SeedQueryResult.querySeeds(
         loop,
         network,
         addresses,
         queryResult -> {
           SortedMap<String, List<HostAndPort>> clusters = queryResult.addressesByClusterId();
+          if (clusters.isEmpty()) {
+            currentBackoff.recordRequest(startNanos);
+          }
           if (queryResult.permitsFounding() && clusterId.isEmpty()) {
             sendJoin(addresses, 0);
           } else if (clusters.isEmpty()) {
@@ -119,11 +136,13 @@ public final class JoinClient {
 
   /** Tries {@code addresses} from {@code index} on, because only one of them can be a founder. */
   private void sendJoin(List<HostAndPort> addresses, int index) {
+    long startNanos = loop.nanoTime();
     new ControlClient(loop, network, clusterId)
         .sendRequest(
             addresses.get(index),
             new ControlMessage.Join(node, enlistment.getClusterId(), featureLevels),
             reply -> {
+              currentBackoff.recordRequest(startNanos);
               if (reply instanceof ControlMessage.Enlisted enlisted) {
                 source = enlisted.source();
                 String proposedId = enlisted.proposedClusterId();
@@ -152,11 +171,42 @@ public final class JoinClient {
     if (++attemptCount % ATTEMPTS_PER_LOG_LINE == 0) {
       LOG.info("Still waiting to join: {}", reason);
     }
-    List<HostAndPort> addresses =
-        source == null || attemptCount % ATTEMPTS_PER_SEED_REQUEST == 0 ? seeds : List.of(source);
-    long delayNanos =
+    long retryNanos =
         Math.min(MAX_RETRY_NANOS, MIN_RETRY_NANOS * (1 + attemptCount / seeds.size()));
-    loop.schedule(
-        loop.getRandom().nextLong(delayNanos / 2, delayNanos), () -> queryNodes(addresses));
+    if (currentBackoff.equals(seedBackoff)) {
+      nextSeedRequestNanos =
+          loop.nanoTime()
+              + seedBackoff.drawDelayNanos(
+                  source == null ? retryNanos : ATTEMPTS_PER_SEED_REQUEST * retryNanos);
+    }
+    long seedDelayNanos = Math.max(0, nextSeedRequestNanos - loop.nanoTime());
+    long sourceDelayNanos = sourceBackoff.drawDelayNanos(retryNanos);
+    if (source == null || seedDelayNanos <= sourceDelayNanos) {
+      currentBackoff = seedBackoff;
+      loop.schedule(seedDelayNanos, () -> queryNodes(seeds));
+    } else {
+      currentBackoff = sourceBackoff;
+      List<HostAndPort> addresses = List.of(source);
+      loop.schedule(sourceDelayNanos, () -> queryNodes(addresses));
+    }
+  }
+
+  /**
+   * Doubles the delay after each slow request, because an overloaded node spends its time on
+   * connections that have already timed out. A refused connection is not slow.
+   */
+  private final class Backoff {
+    private long delayNanos;
+
+    void recordRequest(long startNanos) {
+      if (loop.nanoTime() - startNanos >= SLOW_REQUEST_NANOS) {
+        delayNanos = Math.min(MAX_BACKOFF_NANOS, Math.max(SLOW_REQUEST_NANOS, 2 * delayNanos));
+      }
+    }
+
+    long drawDelayNanos(long minNanos) {
+      long limitNanos = Math.max(minNanos, delayNanos);
+      return loop.getRandom().nextLong(limitNanos / 2, limitNanos);
+    }
   }
 }
