@@ -10,3 +10,5 @@ One host runs at most 120 nodes, on saturated CPUs. Only separate machines can a
 4. Does an idle node's CPU rise with the cluster's size, and do its unused connections close after a repair?
 
 A run on 96 machines tests the scripts first, and gives the second point for the growth.
+
+The founding with TLS failed, so one more question follows: does it finish with the fix? That needs 2,880 processes, but only the seeds need machines of their own.
