@@ -67,6 +67,53 @@ class RecoveryTest {
     assertThat(cluster.findLeader(0)).isPresent();
   }
 
+  /** Node 1 commits with an acknowledgement that node 2 has forgotten, and then forgets it too. */
+  @Test
+  void twoOfFiveOldDisksLoseNoEntryThatCommitsDuringTheProbes() {
+    TestCluster cluster = new TestCluster(1, 5, 1);
+    cluster.proposing = false;
+    cluster.start().runMillis(500);
+    TestNode leader = cluster.getNode(1);
+    TestNode.DiskImage leaderDisk = leader.copyDisk();
+    TestNode.DiskImage followerDisk = cluster.getNode(2).copyDisk();
+    long index = leader.getStatus(0).lastIndex() + 1;
+    // The first entry renews the lease, without which the leader appends no second one.
+    leader.loop.execute(() -> leader.stateMachines.get(0).proposeIfLeading(64));
+    cluster.runMillis(10);
+    List.of(3, 4, 5).forEach(nodeId -> cluster.network.block(1, nodeId));
+    leader.loop.execute(() -> leader.stateMachines.get(0).proposeIfLeading(64));
+    cluster.runMillis(5);
+    assertThat(cluster.getNode(2).getStatus(0).lastIndex()).isEqualTo(index + 1);
+
+    cluster.network.block(2, 1);
+    restartWithDisk(cluster, 2, followerDisk);
+    cluster.waitUntil(
+        "the first replies",
+        () -> cluster.getNode(2).getStatus(0).awaitedNodeIds().equals(List.of(1)));
+    cluster.network.block(5, 2);
+    cluster.network.unblock(1, 5);
+    cluster.runMillis(5);
+    assertThat(leader.getStatus(0).commitIndex()).isEqualTo(index + 1);
+
+    cluster.isolateNode(5);
+    List.of(3, 4).forEach(cluster.network::closeConnections);
+    restartWithDisk(cluster, 1, leaderDisk);
+    for (int nodeId : List.of(2, 3, 4)) {
+      cluster.network.unblock(1, nodeId);
+      cluster.network.unblock(nodeId, 1);
+    }
+    cluster.proposing = true;
+    cluster.runMillis(5000);
+    cluster.network.heal();
+    cluster.awaitProgress();
+  }
+
+  private static void restartWithDisk(TestCluster cluster, int nodeId, TestNode.DiskImage disk) {
+    cluster.getNode(nodeId).crash();
+    cluster.getNode(nodeId).restoreDisk(disk);
+    cluster.restartNode(nodeId);
+  }
+
   /** Node 1 has the best log but no state, and node 2 cannot lead without node 3. */
   private static void replaceLeaderWithLaggingVoter(TestCluster cluster) {
     cluster.start().runMillis(100);

@@ -57,6 +57,10 @@ final class TestNetwork {
     network.getLink(getHost(senderId), getHost(recipientId)).holdPackets();
   }
 
+  void unblock(int senderId, int recipientId) {
+    network.getLink(getHost(senderId), getHost(recipientId)).releaseHeldPackets();
+  }
+
   /** Delays each packet between two nodes by a random time of up to {@code extraDelayNanos}. */
   void setLinkConditions(int nodeId, int otherId, double lossProbability, long extraDelayNanos) {
     network

@@ -42,6 +42,8 @@ public record ProbeReplies(
     Map<Integer, ProbeReply> repliesByPeer,
     CommittedVoters latestVoters,
     Set<Arbiter> confirmedArbiters) {
+  private static final int MIN_VOTERS_FOR_TWO_LOSSES = 5;
+
   static final Comparator<ProbeReply> BY_LOG =
       Comparator.comparing(ProbeReply::last)
           .thenComparing(ProbeReply::hasState)
@@ -188,6 +190,18 @@ public record ProbeReplies(
         && membership.voters().size() % 2 == 1
         && membership.hasQuorum(
             nodeId -> repliesByPeer.containsKey(nodeId) && getReply(nodeId).hasState());
+  }
+
+  /**
+   * Returns whether a second voter may lose its state during the probes. That can be a leader which
+   * has just completed a quorum with a forgotten acknowledgement or vote, and with a peer whose
+   * reply is older. Only replies that follow those of all voters show that.
+   */
+  boolean needsSecondRound() {
+    ProbeReply best = findBestReply();
+    return Math.max(
+            best.membership().voters().size(), best.committed().membership().voters().size())
+        >= MIN_VOTERS_FOR_TWO_LOSSES;
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import io.epochstream.replication.group.Arbiter;
 import io.epochstream.replication.group.BootWitness;
 import io.epochstream.replication.group.LogLoss;
@@ -82,6 +83,9 @@ public final class Recovery {
 
   private byte[] copyPosition = {};
 
+  /** The highest term of a complete round that {@link #startSecondRound} has ended, or -1. */
+  private long firstRoundTerm = -1;
+
   private boolean cancelled;
   private boolean lossReported;
   private long nonce;
@@ -141,8 +145,7 @@ public final class Recovery {
     }
     for (int nodeId : nodeIds) {
       if (nodeId != node.nodeId()) {
-        node.transport()
-            .send(nodeId, log.getGroupId(), new Probe(nonce, provenPosition, provenCommitIndex));
+        sendProbe(nodeId);
       }
     }
     for (Arbiter arbiter : getReplies().findBestReply().getQuorum().listArbiters()) {
@@ -151,6 +154,11 @@ public final class Recovery {
       }
     }
     evaluateReplies();
+  }
+
+  private void sendProbe(int peerId) {
+    node.transport()
+        .send(peerId, log.getGroupId(), new Probe(nonce, provenPosition, provenCommitIndex));
   }
 
   public void runTick() {
@@ -349,12 +357,30 @@ public final class Recovery {
     boolean mayOmitVoters =
         received.localReply().loss().cause() == LogLoss.Cause.NONE
             || node.witness().hasFailedVoter(log.getGroupId());
-    BootWitness.Bound bound = node.witness().findBound(log.getGroupId());
     return received.isConfirmedLearner()
-        || (bound != null
-            && mayOmitVoters
-            && received.coversBound(bound)
+        || (mayOmitVoters
+            && isBoundCovered()
             && (isRoundTimedOut() || awaited.stream().allMatch(node::hasFailed)));
+  }
+
+  private boolean isBoundCovered() {
+    BootWitness.Bound bound = node.witness().findBound(log.getGroupId());
+    return bound != null && getReplies().coversBound(bound);
+  }
+
+  /** Probes again if {@link ProbeReplies#needsSecondRound}, and returns whether it did. */
+  private boolean startSecondRound() {
+    if (!mayHaveLostState
+        || firstRoundTerm >= 0
+        || !getReplies().needsSecondRound()
+        || isBoundCovered()) {
+      return false;
+    }
+    firstRoundTerm = getReplies().getHighestTerm();
+    List<Integer> peerIds = List.copyOf(replies.keySet());
+    discardReplies();
+    peerIds.forEach(this::sendProbe);
+    return true;
   }
 
   private void evaluateReplies() {
@@ -372,6 +398,9 @@ public final class Recovery {
       if (getAwaitedNodeIds().isEmpty() && !restartOutdatedRound()) {
         recordDivergence(node.nodeId());
       }
+      return;
+    }
+    if (startSecondRound()) {
       return;
     }
     ProbeReplies received = getReplies();
@@ -399,7 +428,8 @@ public final class Recovery {
     if (mayHaveLostState) {
       BootWitness.Bound bound = node.witness().findBound(log.getGroupId());
       log.saveTerm(
-          Math.max(received.getHighestTerm(), bound == null ? 0 : bound.term()), node.nodeId());
+          Longs.max(received.getHighestTerm(), firstRoundTerm, bound == null ? 0 : bound.term()),
+          node.nodeId());
     }
     transfer =
         new StateTransfer(

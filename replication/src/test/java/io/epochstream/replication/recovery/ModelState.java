@@ -55,7 +55,7 @@ record ModelState(
   /** Bit {@code n} of {@code voteMask} is set if node {@code n} has granted its vote. */
   record Candidate(int voteMask) implements Role {}
 
-  /** A leader keeps the acknowledgements of a follower that has restarted since. */
+  /** A leader keeps the acknowledgements of a follower that has restarted, until its probe. */
   record Leader(Map<Integer, Integer> matchIndexes) implements Role {}
 
   /** The disk with which a replica has restarted. Only an erased one reports its loss. */
@@ -65,10 +65,15 @@ record ModelState(
     ERASED
   }
 
-  record Recovering(DiskState disk, Map<Integer, Reply> replies, Set<Arbiter> confirmedArbiters)
+  /** {@code firstRoundTerm} is the highest term of the first round of probes, or -1 during it. */
+  record Recovering(
+      DiskState disk,
+      Map<Integer, Reply> replies,
+      Set<Arbiter> confirmedArbiters,
+      long firstRoundTerm)
       implements Role {
     Recovering(DiskState disk) {
-      this(disk, Map.of(), Set.of());
+      this(disk, Map.of(), Set.of(), -1);
     }
   }
 

@@ -3,6 +3,7 @@ package io.epochstream.replication.recovery;
 import static io.epochstream.replication.recovery.ModelState.copyWith;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.epochstream.replication.group.Arbiter;
 import io.epochstream.replication.group.BootWitness.Bound;
@@ -69,7 +70,8 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     WITNESSED_POSITION_IS_IGNORED,
     LEADER_DOES_NOT_ADVANCE_ITS_BOUND,
     ARBITER_IS_NOT_READ,
-    REBUILD_TRUSTS_A_REVOCABLE_SUSPENSION
+    REBUILD_TRUSTS_A_REVOCABLE_SUSPENSION,
+    ONE_ROUND_SUFFICES
   }
 
   /** The arbiter has no replica of its own. Its restart is a revocation. */
@@ -524,9 +526,25 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
                 Sets.union(
                     recovering.confirmedArbiters(),
                     Set.of(new Arbiter(ARBITER_ID, state.token()))));
-        Recovering role = new Recovering(recovering.disk(), recovering.replies(), arbiters);
+        Recovering role =
+            new Recovering(
+                recovering.disk(), recovering.replies(), arbiters, recovering.firstRoundTerm());
         consumer.accept("read arbiter", state.withReplica(localId, local.withRole(role)));
       }
+    }
+
+    /**
+     * A leader discards the acknowledgements of earlier sessions. Only five voters rely on that.
+     */
+    private ModelState startSession(int peerId) {
+      ReplicaState peer = state.getReplica(peerId);
+      return peer.role() instanceof Leader leader
+          ? state.withReplica(
+              peerId,
+              peer.withRole(
+                  new Leader(
+                      Map.copyOf(Maps.filterKeys(leader.matchIndexes(), id -> id != localId)))))
+          : state;
     }
 
     private void probePeer(Recovering recovering, int peerId) {
@@ -543,15 +561,36 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
               CommittedVoters.NONE,
               recovering.confirmedArbiters());
       Bound bound = state.bounds().get(localId);
+      ModelState probed = received.needsSecondRound() ? startSession(peerId) : state;
       if (!hasEnoughReplies(received, bound)
           || !received.findBestReply().hasState()
           || waitsForOperator(received)) {
         Recovering role =
-            new Recovering(recovering.disk(), replies, recovering.confirmedArbiters());
-        consumer.accept("probe", state.withReplica(localId, local.withRole(role)));
+            new Recovering(
+                recovering.disk(),
+                replies,
+                recovering.confirmedArbiters(),
+                recovering.firstRoundTerm());
+        consumer.accept("probe", probed.withReplica(localId, local.withRole(role)));
         return;
       }
-      long term = defect == Defect.TERM_IS_NOT_ADOPTED ? local.term() : received.getHighestTerm();
+      if (recovering.firstRoundTerm() < 0
+          && received.needsSecondRound()
+          && !(bound != null && received.coversBound(bound))
+          && defect != Defect.ONE_ROUND_SUFFICES) {
+        Recovering role =
+            new Recovering(
+                recovering.disk(),
+                Map.of(),
+                recovering.confirmedArbiters(),
+                received.getHighestTerm());
+        consumer.accept("next round", probed.withReplica(localId, local.withRole(role)));
+        return;
+      }
+      long term =
+          defect == Defect.TERM_IS_NOT_ADOPTED
+              ? local.term()
+              : Math.max(received.getHighestTerm(), recovering.firstRoundTerm());
       if (bound != null && defect != Defect.WITNESSED_TERM_IS_IGNORED) {
         term = Math.max(term, bound.term());
       }
@@ -564,7 +603,7 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
       ReplicaState recovered =
           new ReplicaState(Math.max(term, log.last.term()), true, log, commitIndex, new Follower());
       consumer.accept(
-          "recover", resetBound(state, localId, recovered).withReplica(localId, recovered));
+          "recover", resetBound(probed, localId, recovered).withReplica(localId, recovered));
     }
   }
 }

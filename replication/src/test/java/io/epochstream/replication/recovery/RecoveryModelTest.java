@@ -46,6 +46,7 @@ class RecoveryModelTest {
           4, 123,   4, -,  -,   24, -,   -, 14,   0022, ONLY_AN_ERASED_MAJORITY_WAITS, \
             REBUILD_IGNORES_LATER_MEMBERSHIPS
           3, 12,    3, -,  -,   3,  2,   -, 123,  1112, ONLY_AN_ERASED_MAJORITY_WAITS
+          5, 12345, -, -,  -,   -,  -,   -,  12,  0102, ONE_ROUND_SUFFICES
           3, 123,   -, -,  -,   -,  123, 123, -, 2101W, WITNESSED_TERM_IS_IGNORED, WITNESSED_POSITION_IS_IGNORED, \
             LEADER_DOES_NOT_ADVANCE_ITS_BOUND
           3, 123,   -, -,  -,   -,  2,   -, 123, 1102W
@@ -82,6 +83,7 @@ class RecoveryModelTest {
           4, 123,   4, -,  -,   24, 3,     -,     14, 1022
           4, 123, (4), -,  -,   4,  24,    1,     -, 2031
           4, 123, (4), 3,  -,   34, 24,    12,    -, 1031
+          5, 12345, -, -,  -,   -,  -,     12,    -, 0102
           3, 123,   -, -,  3,   -,  2,     12,    -, 1112W
           4, 123,   4, -,  -,   34, 2,     1,     -, 1021W
           4, 123,   4, 3,  -,   34, 2,     1,     -, 1011AA

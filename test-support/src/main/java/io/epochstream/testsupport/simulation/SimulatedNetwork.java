@@ -65,6 +65,12 @@ public final class SimulatedNetwork {
       holdsPackets = true;
     }
 
+    public void releaseHeldPackets() {
+      holdsPackets = false;
+      waitingSockets.forEach(SimulatedSocket::releaseHeldPackets);
+      waitingSockets.clear();
+    }
+
     /** A {@code lossProbability} of 1 is a one-way partition. */
     public void setConditions(double lossProbability, long extraDelayNanos) {
       this.lossProbability = lossProbability;
@@ -123,11 +129,7 @@ public final class SimulatedNetwork {
 
   /** Ends {@link Link#holdPackets} on all links. */
   public void releaseHeldPackets() {
-    for (Link link : links.values()) {
-      link.holdsPackets = false;
-      link.waitingSockets.forEach(SimulatedSocket::releaseHeldPackets);
-      link.waitingSockets.clear();
-    }
+    links.values().forEach(Link::releaseHeldPackets);
   }
 
   /** Each peer of {@code sourceHost} receives bytes that do not complete a frame. */
