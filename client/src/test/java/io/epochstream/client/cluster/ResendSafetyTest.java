@@ -19,6 +19,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -132,6 +133,19 @@ class ResendSafetyTest {
     } else {
       assertThat(deadlineMs).isBetween(990L, 1000L);
     }
+  }
+
+  /** A prompt result needs a leader that can revoke the copy on the lost connection. */
+  @Test
+  void appendOnALostConnectionFailsBeforeItsDeadline() throws Exception {
+    shard.sendRequests(createAppend("a", null));
+    shard.getLeader().close();
+    shard.runMillis(900);
+
+    KnownIssues.expectFailure(
+        "A lost connection fails a plain append or a delete only after up to 6 s",
+        "not to be empty",
+        () -> assertThat(shard.results).isNotEmpty());
   }
 
   @Test

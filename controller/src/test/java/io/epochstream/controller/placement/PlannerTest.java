@@ -282,8 +282,10 @@ final class PlannerTest {
     assertThat(cluster.map.streamMembers().map(NodeRecord::id)).containsExactly(1, 2, 3, 4, 5);
   }
 
-  @Test
-  void unavailableShardDelaysOnlyTheRemovalOfNodesThatItsPlansHaveNamed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unavailableShardDelaysOnlyTheRemovalOfNodesThatItsPlansHaveNamed(boolean failsOver)
+      throws Exception {
     PlannerFixture cluster = new PlannerFixture(12, 1, 1);
     cluster.runForSeconds(30);
     ShardPlan original = requireNonNull(cluster.map.findPlan(1));
@@ -299,6 +301,9 @@ final class PlannerTest {
       removedId = voterIds.stream().filter(id -> !namedIds.contains(id)).findFirst().orElseThrow();
       namedIds.addAll(voterIds);
     }
+    if (failsOver) {
+      cluster.planner = cluster.createPlanner();
+    }
     int unrelatedId =
         cluster
             .map
@@ -311,7 +316,15 @@ final class PlannerTest {
     assertThat(cluster.planner.setNodeState(List.of(unrelatedId), State.REMOVING)).isNull();
     cluster.runForSeconds(30);
 
-    assertThat(requireNonNull(cluster.map.findNode(unrelatedId)).state()).isEqualTo(State.REMOVED);
+    State state = requireNonNull(cluster.map.findNode(unrelatedId)).state();
+    if (failsOver) {
+      KnownIssues.expectFailure(
+          "A shard without a quorum can delay every removal",
+          "but was: REMOVING",
+          () -> assertThat(state).isEqualTo(State.REMOVED));
+    } else {
+      assertThat(state).isEqualTo(State.REMOVED);
+    }
   }
 
   @ParameterizedTest
