@@ -161,7 +161,10 @@ public final class PeerTransport {
    * slowly. Otherwise a page that takes several seconds would never complete.
    */
   public void retainSlowSession(int peerId) {
-    usePeer(peerId).transferDeadlineNanos = loop.nanoTime() + SILENT_SESSION_TIMEOUT_NANOS;
+    Peer peer = peers.get(peerId);
+    if (peer != null) {
+      peer.transferDeadlineNanos = loop.nanoTime() + SILENT_SESSION_TIMEOUT_NANOS;
+    }
   }
 
   /** Sends {@code message} in the current session, or drops it if there is none. */
