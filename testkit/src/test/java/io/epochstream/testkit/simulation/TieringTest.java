@@ -232,10 +232,18 @@ class TieringTest {
       fixture.startRequest(new Query.Read("cold", 0, 0, 1), response -> {});
     }
 
-    for (int index = 0; index < 300; index++) {
-      fixture.createStream("live" + index, 1, /* close= */ false);
+    List<Response> responses = new ArrayList<>();
+    for (int index = 0; index < 1000; index++) {
+      fixture.startRequest(
+          new Command.Create(
+              "live" + index, TieringFixture.CONTENT_TYPE, Expiry.NEVER, RecordBatch.EMPTY, false),
+          responses::add);
+      cluster.runFor(Duration.ofMillis(2));
     }
+    cluster.runFor(Duration.ofMillis(200));
 
+    assertThat(responses.stream().filter(Response.Written.class::isInstance).count())
+        .isEqualTo(1000);
     assertThat(fixture.sumCounter(Counter.BACKPRESSURE_REFUSALS)).isZero();
   }
 
