@@ -9,8 +9,8 @@ An independent model-run test drained a node before its snapshot, and after thos
 Staggering the snapshots of the restore simulation across moves showed two more causes. A restored replica now awaits the learners too, whose snapshot may be the latest. Its node
 remembers the restore until that replica has recovered, even if the map omits the node.
 
-**Open.** Voters do not await a learner that neither their logs nor the merged map name. If its snapshot is the latest, it or they stop, and need an operator.
-With that stagger, 2 of 400 seeds needed an operator, so the simulation does not have it.
+Voters did not await a learner that neither their logs nor the merged map named, because a node saves its map 100 ms late. It now saves the map before it starts a learner, which delays a copy by one file write.
+With that stagger, 2 of 400 seeds had needed an operator. The simulation does not have it, and those seeds were not repeated.
 
 **Wrong guess.** Ignoring the tombstones is not enough. The merged map has the later generation, so every replica counts as superseded, and a leader could never publish its descriptor.
 

@@ -36,6 +36,7 @@ final class ReplicaReconciler {
   private final ControlContext context;
   private final LocalReplicas replicas;
   private final LostLogFile lostLog;
+  private final ClusterMapFile mapFile;
   private final PlanExecutor planExecutor;
 
   private final RebuildExecutor rebuilds;
@@ -51,6 +52,10 @@ final class ReplicaReconciler {
   /** The groups with an unanswered {@link ControlMessage.ConfirmAbsence}. */
   private final Set<Integer> absentGroupIds = new HashSet<>();
 
+  /** The keys of {@link #assignedGroups} that the map's file is known to have. */
+  private Set<Integer> savedGroupIds = new HashSet<>();
+
+  private boolean savingMap;
   private Cancellable timer = () -> {};
   private boolean passRequested;
   private boolean closed;
@@ -67,6 +72,7 @@ final class ReplicaReconciler {
     this.context = context;
     this.replicas = replicas;
     this.lostLog = lostLog;
+    this.mapFile = mapFile;
     planExecutor = new PlanExecutor(context, replicas, mapFile);
     voterNotifier = new UnlistedVoterNotifier(context, replicas);
     context.map().getShards().forEach(this::onRecordChanged);
@@ -151,6 +157,7 @@ final class ReplicaReconciler {
         assignedGroups.put(group.id(), group);
       } else {
         assignedGroups.remove(group.id());
+        savedGroupIds.remove(group.id());
       }
 
       context.replication().suggestMembers(group.id(), group.membership().voters());
@@ -220,7 +227,8 @@ final class ReplicaReconciler {
     for (ShardDescriptor group : List.copyOf(assignedGroups.values())) {
 
       if (replicas.findGroup(group.id()) == null) {
-        if ((isVoter(group) || copyStartNanos.size() < MAX_CONCURRENT_COPIES)
+        if ((isVoter(group)
+                || (copyStartNanos.size() < MAX_CONCURRENT_COPIES && requireSavedAssignment(group)))
             && !rebuilds.awaitsSource(group.id())
             && replicas.startEmptyReplica(group)) {
           copyStartNanos.put(group.id(), nowNanos);
@@ -230,6 +238,27 @@ final class ReplicaReconciler {
       }
     }
     return missing;
+  }
+
+  /**
+   * Returns whether the map's file names this node in {@code group}, and otherwise saves it. Only
+   * that tells a restore of volume snapshots to await a learner, whose state may be the latest.
+   */
+  private boolean requireSavedAssignment(ShardDescriptor group) {
+    if (savedGroupIds.contains(group.id())) {
+      return true;
+    }
+    if (!savingMap) {
+      savingMap = true;
+      Set<Integer> groupIds = new HashSet<>(assignedGroups.keySet());
+      mapFile.saveAll(
+          () -> {
+            savingMap = false;
+            savedGroupIds = groupIds;
+            requestPass();
+          });
+    }
+    return false;
   }
 
   /** Ends the loss of a copy for a group whose confirmed leader does not have this node. */

@@ -3,7 +3,6 @@ package io.epochstream.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
-import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.RestorePlan;
 import io.epochstream.controller.metadata.Version;
@@ -19,7 +18,6 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.server.node.RestoreRequest;
-import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -225,24 +223,20 @@ class RestoreTest {
     }
   }
 
-  /** Node 4 became a learner after the voters' snapshots, and may not have saved its map since. */
+  /** Node 4 became a learner after the voters' snapshots, {@code delayMs} before its own. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void shardContinuesFromTheSnapshotOfALearner(boolean hasSavedMap) throws Exception {
+  @ValueSource(ints = {0, 1000})
+  void shardContinuesFromTheSnapshotOfALearner(int delayMs) {
     try (SimulatedCluster cluster =
         ClusterFixture.startFixedCluster(ReplicationSettings.DEFAULTS)) {
       addNodes(cluster, 1);
       SimulatedNode learner = cluster.getNode(4);
       SimulatedBackup backup = takeBackup(cluster, cluster.nodes.subList(0, 3));
-      byte[] earlierMap = learner.getStorage().disk().readFile(ClusterMapFile.FILE_NAME);
       writeStreams(cluster, "later");
       ClusterFixture.planMove(cluster, 1, List.of(1, 2, 4));
       cluster.awaitCondition("the learner", () -> learner.hasRole(GroupStatus.Role.LEARNER));
       setDisconnected(cluster, learner, cluster.nodes, true);
-      cluster.runFor(Duration.ofSeconds(1));
-      if (!hasSavedMap) {
-        learner.getStorage().disk().replaceFile(ClusterMapFile.FILE_NAME, earlierMap);
-      }
+      cluster.runFor(Duration.ofMillis(delayMs));
       backup.addSnapshots(List.of(learner));
       setDisconnected(cluster, learner, cluster.nodes, false);
 
@@ -252,14 +246,7 @@ class RestoreTest {
       cluster.runFor(CONTACT_TIME);
 
       Response response = describeStream(new ScriptedClient(cluster), "later", 0);
-      if (hasSavedMap) {
-        assertThat(response).isInstanceOf(Response.Described.class);
-      } else {
-        KnownIssues.expectFailure(
-            "A restore ignores the snapshot of a learner that no map names",
-            "Refused",
-            () -> assertThat(response).isInstanceOf(Response.Described.class));
-      }
+      assertThat(response).isInstanceOf(Response.Described.class);
     }
   }
 
