@@ -11,3 +11,5 @@ An independent model-run test found it on real processes.
 **Rejected.** Checking every rollback's sequence, which the row does not have. A writer that miscounts is refused at its first mistake.
 
 **Tests.** `StateMachinePropertiesTest.rollbacksMatchTheReferenceModel`.
+
+**Open.** An append at an earlier rollback's sequence is still acknowledged as a duplicate, because an attempt stores rollbacks and withdrawn records in one set. `RollbackTest.appendAtAnEarlierRollbackIsRefused` is an expected failure.
