@@ -10,6 +10,6 @@ An independent model-run test found it on real processes.
 
 **Rejected.** Accepting the message and positioning it later. A read of the conversation would then miss an acknowledged write.
 
-**Cost.** Up to eight more row loads for a message and for an execution's first prepare. While a prepared attempt stays undecided, as in a resolver outage, messages get `OVERLOADED` after 2 s. Prepares without `ordered` are not ordered across generations.
+**Cost.** Up to eight more row loads for a message and for an execution's first prepare. While a prepared attempt stays undecided, as in a resolver outage, messages get `OVERLOADED` after 2 s. The TypeScript resolver only polls, and the HTTP API has no request that reports a running attempt, so with it they wait until the engine decides. `generations.test.js` has that as an expected failure. Prepares without `ordered` are not ordered across generations.
 
 **Tests.** `ConversationOrderTest`, and `GenerationWorkload` in the simulation.

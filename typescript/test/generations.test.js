@@ -194,3 +194,23 @@ test("getAttempts separates two plain appends of one millisecond", async () => {
     expect(attemptCount).toBe(2),
   );
 });
+
+test("a message passes a prepared attempt that this client's resolver finds running", async () => {
+  const name = crypto.randomUUID();
+  const stream = pinName(name, "1");
+  const writer = await client.openAttempt({ stream, epoch: [0, 1, 1], startedAtMs: Date.now() });
+  await writer.prepare();
+  const controller = new AbortController();
+  const options = { prefix: name, idleThresholdMs: 0, pollIntervalMs: 50, signal: controller.signal };
+  const resolver = client.runResolver({ getOutcome: () => "running" }, options);
+  const url = `${urls[0]}/v1/stream/${encodeURIComponent(pinName(name, "message"))}`;
+  const headers = { "Content-Type": "application/json", "Stream-Closed": "true" };
+  const { status } = await fetch(url, { method: "PUT", headers, body: "1" });
+  controller.abort();
+  await Promise.all([resolver, writer.abort()]);
+  await expectFailure(
+    "A prepared attempt blocks its name's messages without a Java resolver",
+    /to be 201/,
+    () => expect(status).toBe(201),
+  );
+});

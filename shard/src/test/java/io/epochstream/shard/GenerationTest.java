@@ -268,14 +268,16 @@ class GenerationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void secondForkShowsTheGapOfAChildsTrimmedRecords(boolean isTrimmed) {
+  @ValueSource(longs = {0, 1, 2})
+  void secondForkShowsTheGapOfAChildsTrimmedRecords(long trimOffset) {
+    // The first record is a copy.
+    boolean isTrimmed = trimOffset > 1;
     write(FIRST, "child/1/a", 1, START_MS, "step 1");
     shard.execute(new Command.Supersede(FIRST, SECOND));
     shard.execute(createSeed(SECOND, FIRST, START_MS, getRange(FIRST, 0, 1)));
     write(SECOND, "child/1/a", 2, START_MS, "step 2");
     write(SECOND, "child/1/a", 3, START_MS, "step 3");
-    shard.execute(new Command.Trim(SECOND, 0, isTrimmed ? 2 : 0));
+    shard.execute(new Command.Trim(SECOND, 0, trimOffset));
     shard.execute(new Command.Supersede(SECOND, THIRD));
 
     shard.execute(

@@ -47,9 +47,10 @@ final class ExecutionRecords {
   private final RangeSet<Long> discardedOffsets = TreeRangeSet.create();
 
   /**
-   * The conversation's {@code offsets}, which refer to the storage incarnation {@code incarnation}.
+   * The conversation's {@code offsets}, which refer to the storage incarnation {@code incarnation}
+   * from its {@code streamOffset} on.
    */
-  record Segment(String stream, long incarnation, Range<Long> offsets) {}
+  record Segment(String stream, long incarnation, long streamOffset, Range<Long> offsets) {}
 
   /** The execution has {@code knownStreams}, and the generations that they have replaced. */
   ExecutionRecords(
@@ -106,8 +107,16 @@ final class ExecutionRecords {
         ? new Segment(
             stream,
             start.incarnation(),
+            start.offset(),
             Range.closedOpen(conversationOffset, conversationOffset + recordCount))
         : null;
+  }
+
+  /** Returns whether the rows prove that {@code stream} has only copies below {@code offset}. */
+  boolean hasOnlyCopiesBelow(String stream, long offset) {
+    return conversation.firstOffset() == 0
+        && segments.stream()
+            .noneMatch(segment -> segment.stream.equals(stream) && segment.streamOffset < offset);
   }
 
   /** Returns the current offsets in the segments that {@code filter} accepts. */

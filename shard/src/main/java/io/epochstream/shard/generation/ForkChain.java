@@ -32,6 +32,7 @@ final class ForkChain {
   private boolean endsConversationWithGap;
   private boolean hasRemovedRecords;
   private boolean hasRemovedChildRecords;
+  private final Map<String, Long> laterTrimOffsets = new HashMap<>();
   private final Set<String> laterNames = new HashSet<>();
 
   /** The storage incarnations of the streams that are more than placeholders. */
@@ -103,10 +104,15 @@ final class ForkChain {
     String base = StreamNames.getOriginal(seed.predecessor());
     if (!StreamNames.getOriginal(generation.getName()).equals(base)) {
       laterNames.add(stream.getName());
-      hasRemovedChildRecords |=
-          stream.getProducerRowCount() > 0
-              && (stream.getDeletedIncarnation() != 0
-                  || stream.getFirstOffset() > stream.getInitialOffset());
+      if (stream.getProducerRowCount() == 0) {
+        return;
+      }
+      boolean isTrimmed = stream.getFirstOffset() > stream.getInitialOffset();
+      if (stream.getDeletedIncarnation() != 0 || (isTrimmed && !stream.isInConversation())) {
+        hasRemovedChildRecords = true;
+      } else if (isTrimmed) {
+        laterTrimOffsets.put(stream.getName(), stream.getFirstOffset());
+      }
     }
   }
 
@@ -115,7 +121,14 @@ final class ForkChain {
     return laterNames.contains(name);
   }
 
-  /** Returns whether a later stream that other producers have written was trimmed or deleted. */
+  /**
+   * Returns the trim points of the later streams in the conversation that children have written.
+   */
+  Map<String, Long> getLaterTrimOffsets() {
+    return laterTrimOffsets;
+  }
+
+  /** Returns whether any other later stream that children have written was trimmed or deleted. */
   boolean hasRemovedChildRecords() {
     return hasRemovedChildRecords;
   }

@@ -73,6 +73,8 @@ final class SeedPlanner {
   /** Set once a range has a deleted source. The records of later ranges follow its gap. */
   private long deletionLossId;
 
+  private boolean hasCheckedChildRecords;
+
   /** The last replaced stream that is in the conversation, or null if the fork needs no notice. */
   private @Nullable String replacedStream;
 
@@ -262,9 +264,21 @@ final class SeedPlanner {
 
   /** A child that writes on may have had records there, which belong after the predecessor's. */
   private void addRemovedChildRecords() {
-    if (chain.hasRemovedChildRecords() && !seed.producerPrefixes().isEmpty()) {
+    if (hasCheckedChildRecords) {
+      return;
+    }
+    hasCheckedChildRecords = true;
+    if (!seed.producerPrefixes().isEmpty()
+        && (chain.hasRemovedChildRecords() || hasTrimmedChildRecords())) {
       addDeletedRange();
     }
+  }
+
+  private boolean hasTrimmedChildRecords() {
+    ExecutionRecords records = executionRecords;
+    return chain.getLaterTrimOffsets().entrySet().stream()
+        .anyMatch(
+            trim -> records == null || !records.hasOnlyCopiesBelow(trim.getKey(), trim.getValue()));
   }
 
   /** The surviving records that a source no longer has leave a gap, as a data loss does. */
@@ -486,7 +500,8 @@ final class SeedPlanner {
           }
           // The listings may have missed commits.
           if ((currentChain.hasRemovedRecords() && !chain.hasRemovedRecords())
-              || (currentChain.hasRemovedChildRecords() && !chain.hasRemovedChildRecords())) {
+              || (currentChain.hasRemovedChildRecords() && !chain.hasRemovedChildRecords())
+              || !currentChain.getLaterTrimOffsets().equals(chain.getLaterTrimOffsets())) {
             restart();
             return true;
           }
