@@ -53,7 +53,9 @@ The final suspension then lets the others survive a power loss of all machines, 
 ## Cost
 
 - For 5 minutes instead of 11 s after A's failure, a rebooted B waits for A if there is no arbiter, or if that has restarted too.
-- In the same time, a rebuild from one survivor is not provably lossless, because the other two may have continued without it.
+- In the same time, a rebuild from one survivor is provably lossless only if an arbiter still has its token after the seal. Otherwise the other two may have continued without it.
+- A stop no longer fences a majority that a rebuild has declared lost. Its restart behind a partition looks like the cold start that must serve, so it accepts writes until it learns of the rebuild.
+  An independent model-run test showed that. Such nodes must stay stopped, or be emptied or rebooted first.
 - A restart beside a dead voter waits for one failure timeout.
 - A file of 16 KiB per node stays in `/dev/shm` until a reboot, or until a node starts after the parent of that data directory is gone.
 

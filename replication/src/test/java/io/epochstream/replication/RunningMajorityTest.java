@@ -4,9 +4,12 @@ import static io.epochstream.replication.DigestStateMachine.CHILD_GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.group.BootWitness;
+import io.epochstream.replication.group.LogSummary;
 import io.epochstream.replication.group.ReplicationSettings;
+import io.epochstream.testsupport.KnownIssues;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -195,6 +198,46 @@ class RunningMajorityTest {
     cluster.nodes.forEach(TestNode::cutPower);
     List.of(1, 2).forEach(cluster::restartNode);
     awaitProgress();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivorIsLosslessUnlessItsSuspensionWasRevoked(boolean continuesWithoutIt) {
+    startCluster(4);
+    suspendThirdNode();
+    if (continuesWithoutIt) {
+      cluster.network.heal();
+      cluster.isolateNode(1);
+      cluster.runMillis(3000);
+    }
+    List.of(2, 3).forEach(nodeId -> cluster.getNode(nodeId).crash());
+    cluster.network.heal();
+    cluster.runMillis(5000);
+    assertThat(isFirstNodeLossless()).isEqualTo(!continuesWithoutIt);
+
+    cluster.getNode(1).service.getReplacer().sealGroup(0);
+    assertThat(isFirstNodeLossless()).isFalse();
+    cluster.runMillis(5);
+    assertThat(isFirstNodeLossless()).isEqualTo(!continuesWithoutIt);
+  }
+
+  @Test
+  void survivorOfThreeMachinesIsLossless() throws Exception {
+    startCluster(3);
+    cluster.getNode(3).crash();
+    cluster.runMillis(2 * SUSPENSION_MILLIS);
+    cluster.getNode(2).crash();
+    cluster.runMillis(1000);
+
+    KnownIssues.expectFailure(
+        "A stream can end with data-lost although it lacks nothing",
+        "Expecting value to be true",
+        () -> assertThat(isFirstNodeLossless()).isTrue());
+  }
+
+  private boolean isFirstNodeLossless() {
+    LogSummary log = cluster.getNode(1).service.getReplacer().summarizeLog(0);
+    return log.hasAllCommits(Map.of(1, log.last()), 3);
   }
 
   /** Otherwise a restart could take the child for a new group, and forget its votes. */

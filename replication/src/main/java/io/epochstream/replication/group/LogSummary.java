@@ -3,12 +3,13 @@ package io.epochstream.replication.group;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * The end of one log of a group, by which a rebuild compares its sources.
  *
  * @param latest the last membership in the log, which is {@code committed} or its successor
- * @param suspendedIds the voters with a committed, final suspension that the log does not end
+ * @param suspendedIds the voters with a committed suspension that has provably not ended
  * @param promotedIds the voters of {@code latest} that joined as learners
  * @param generation that of {@code latest}
  */
@@ -21,12 +22,17 @@ public record LogSummary(
     long generation,
     long committedGeneration) {
   public static LogSummary create(LogPosition last, Quorum quorum) {
+    return create(last, quorum, arbiter -> false);
+  }
+
+  /** Also trusts the revocable suspensions whose arbiter meets {@code isConfirmed}. */
+  public static LogSummary create(LogPosition last, Quorum quorum, Predicate<Arbiter> isConfirmed) {
     return new LogSummary(
         last,
         quorum.latest().membership(),
         quorum.committed().membership(),
         quorum.committed().suspendedIds().stream()
-            .filter(quorum.filterSuspensions(arbiter -> false)::hasCommittedSuspension)
+            .filter(quorum.filterSuspensions(isConfirmed)::hasCommittedSuspension)
             .toList(),
         quorum.latest().promotedIds(),
         quorum.latest().generation(),

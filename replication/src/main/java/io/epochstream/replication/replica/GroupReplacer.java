@@ -51,7 +51,10 @@ public final class GroupReplacer {
 
   public LogSummary summarizeLog(int groupId) {
     ReplicaLog log = getReplica(groupId).getLog();
-    return LogSummary.create(log.getLastPosition(), log.getQuorum());
+    return LogSummary.create(
+        log.getLastPosition(),
+        log.getQuorum(),
+        getReplica(groupId).getArbiterMonitor()::isConfirmed);
   }
 
   /** Returns the index of the latest checkpoint, below which the log may be truncated. */

@@ -51,6 +51,7 @@ public final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   private final Consumer<Membership> membershipListener;
   private final StateMachineDriver driver;
   private final TransferSource source;
+  private final ArbiterMonitor arbiterMonitor;
   private @Nullable Recovery recovery;
   private @Nullable RaftConsensus consensus;
   private ShardLeader publishedLeader;
@@ -87,6 +88,7 @@ public final class Replica implements ReplicaGroup, RaftConsensus.Listener {
         new StateMachineDriver(
             node.loop(), log, stateMachine, historyWriter, this::onApplyProgress);
     source = new TransferSource(node, log, driver);
+    arbiterMonitor = new ArbiterMonitor(node, log);
     publishedLeader = new ShardLeader(log.getGroupId(), 0, 0);
   }
 
@@ -148,6 +150,7 @@ public final class Replica implements ReplicaGroup, RaftConsensus.Listener {
           log.getGroupId(),
           log.getLastIndex());
       log.seal();
+      arbiterMonitor.readTokens();
       leaveGroup();
       for (int peerId : log.getMembership().without(node.nodeId()).getMembers()) {
         node.transport().send(peerId, log.getGroupId(), new PeerMessage.GroupSealed());
@@ -166,6 +169,10 @@ public final class Replica implements ReplicaGroup, RaftConsensus.Listener {
 
   public ReplicaLog getLog() {
     return log;
+  }
+
+  ArbiterMonitor getArbiterMonitor() {
+    return arbiterMonitor;
   }
 
   boolean isStarted() {
@@ -422,6 +429,9 @@ public final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   }
 
   public void runTick() {
+    if (consensus == null || consensus.getLeaderId() == 0) {
+      arbiterMonitor.runTick();
+    }
     recoverIfSuperseded();
     if (recovery != null) {
       recovery.runTick();

@@ -155,7 +155,8 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     LogSummary log =
         LogSummary.create(
             source.log().last,
-            defect == Defect.REBUILD_TRUSTS_A_REVOCABLE_SUSPENSION ? dropArbiters(quorum) : quorum);
+            defect == Defect.REBUILD_TRUSTS_A_REVOCABLE_SUSPENSION ? dropArbiters(quorum) : quorum,
+            arbiter -> arbiter.token() == state.token());
     return defect == Defect.REBUILD_IGNORES_LATER_MEMBERSHIPS
         ? !log.latest().voters().isEmpty()
             && !log.latest().hasQuorum(nodeId -> !intactLogEnds.containsKey(nodeId))
