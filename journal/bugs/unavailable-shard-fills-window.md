@@ -8,7 +8,7 @@ An independent model-run test found it on real processes.
 
 Separately, the memory for the requests of disconnected clients was shared, so one shard's could get all others refused.
 
-**Fix.** A node whose replica knows no leader answers a relayed query at once with `NotLeader`, after a `LEADER` message that stops the client from relaying through it. At the limit for abandoned requests, only the shards that they wait for are refused, up to half as much memory again.
+**Fix.** A node whose replica knows no leader answers a relayed read of records at once with `NotLeader`, after a `LEADER` message that stops the client from relaying through it. At the limit for abandoned requests, only the shards that they wait for are refused, up to half as much memory again.
 
 **Wrong guess.** That the server's limit should ignore the bytes that reads request. That would have removed the 429, but not the wait.
 

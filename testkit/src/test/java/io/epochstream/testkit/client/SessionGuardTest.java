@@ -248,17 +248,7 @@ class SessionGuardTest implements Connection {
 
   @Test
   void relayedReadsOfALeaderlessShardDoNotFillTheConnectionsWindow() {
-    group.enableRelay(
-        cluster.network.createEndpoint(node.process, node.process.createLoop()),
-        cluster.getTable().nodes().get(0).address());
-    ConnectionHandler relay = group.acceptConnection(this);
-    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, relay::onFrame));
-    encoder.writeHello(new Hello("", 0));
-    encoder.flush();
-    cluster.runForMillis(100);
-    node.setLeader(new ShardLeader(0, 1, 0));
-    cluster.runForMillis(100);
-    sentFrames.clear();
+    ClientMessageEncoder encoder = openRelayOfLeaderlessShard();
 
     for (int id = 0; id < 100; id++) {
       encoder.writeRequest(
@@ -294,6 +284,33 @@ class SessionGuardTest implements Connection {
         "One token can take a node's whole capacity",
         "request buffers cannot hold",
         () -> assertThat(String.join("", sentFrames)).doesNotContain("request buffers"));
+  }
+
+  /** The WebSocket sends one before an append, and cannot choose another node. */
+  @Test
+  void relayedDescriptionOfALeaderlessShardWaits() {
+    ClientMessageEncoder encoder = openRelayOfLeaderlessShard();
+
+    encoder.writeRequest(0, new Query.Describe("s"), 0, NO_PREDECESSOR, RequestOptions.RELAYED);
+    encoder.flush();
+    cluster.runForMillis(10);
+
+    assertThat(sentFrames).isEmpty();
+  }
+
+  private ClientMessageEncoder openRelayOfLeaderlessShard() {
+    group.enableRelay(
+        cluster.network.createEndpoint(node.process, node.process.createLoop()),
+        cluster.getTable().nodes().get(0).address());
+    ConnectionHandler relay = group.acceptConnection(this);
+    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, relay::onFrame));
+    encoder.writeHello(new Hello("", 0));
+    encoder.flush();
+    cluster.runForMillis(100);
+    node.setLeader(new ShardLeader(0, 1, 0));
+    cluster.runForMillis(100);
+    sentFrames.clear();
+    return encoder;
   }
 
   @Test
