@@ -16,7 +16,7 @@ import { isRootCheckpoint, RecordingSaver } from "./support/recording-saver.js";
 const [FIRST_SEED, END_SEED] = (process.env.EPOCHSTREAM_DIFFERENTIAL_SEEDS ?? "0-15").split("-").map(Number);
 const SEEDS = Array.from({ length: END_SEED - FIRST_SEED }, (_, index) => FIRST_SEED + index);
 /** At some timings, these have tasks or a replay that outlive their loop or their caller. */
-const REGRESSION_SEEDS = [194, 2053, 2426, 3256];
+const REGRESSION_SEEDS = [194, 2053, 2426, 3256, 9107];
 const SILENT_LOGGER = new DefaultLogger("ERROR");
 
 /** Injects a fault at every point of one program. */

@@ -47,6 +47,8 @@ export class GraphRun {
   /** The run that this one continues, until it is known what this one keeps of its output. */
   #previousRun: GraphRun | undefined;
   #hasSucceeded = false;
+  /** Whether another run of this attempt continues it. A functional task can start after its graph's end. */
+  #isResumed = false;
 
   constructor(
     readonly graphs: AttemptGraphs,
@@ -179,6 +181,12 @@ export class GraphRun {
   /** Runs once a resumed graph has skipped the finished tasks of its first step. */
   withdrawDiscardedOutput(): void {
     if (this.#previousRun !== undefined) {
+      this.#previousRun.#isResumed = true;
+      for (const lastTry of this.#previousRun.tries.values()) {
+        if (!lastTry.hasEnded) {
+          this.graphs.output.rollBackSavepoint(lastTry);
+        }
+      }
       const keptEmissions = new Set(this.scope.emissions);
       for (const emission of this.#previousRun.scope.emissions) {
         if (emission.entry === undefined || keptEmissions.has(emission)) {
@@ -308,6 +316,9 @@ export class GraphRun {
     output.rollBackSavepoint(this.tries.get(task.id));
     const scope = new Scope(this, parent, task, runnable);
     this.tries.set(task.id, scope);
+    if (this.#isResumed) {
+      output.rollBackSavepoint(scope);
+    }
     try {
       const result = await output.runInSavepoint(scope, invoke);
       await Promise.all(scope.callbacks);

@@ -1,0 +1,8 @@
+# A task that started after an interrupt failed the resumed graph
+
+Seed 9107 of the TypeScript differential test found it. An entrypoint started two functional tasks, and the first interrupted the graph before LangGraph had started the second, a subgraph.
+
+The graph's end withdraws its unfinished tries, but this one did not exist yet. The activity's resume then discarded its records so far, and its own check failed the activity without retries.
+A resume now withdraws the earlier run's unfinished tries, and those that start later. Withdrawing at the try's start also passed, but would lose a short task's records if a later activity resumes.
+
+Seeds 7139 and 7484 showed a mistake of the test: an update can end a graph early, and the reference still expected the later subgraphs' echo of their input.
