@@ -46,13 +46,13 @@ A refused connection does not prove that B's process has ended, because a firewa
 | Suspension | Waits | Serves |
 | None | Serves | Waits |
 
-With the witness, restarts of processes need no suspension, and a shutdown still makes one. So three machines now choose the second row for 5 minutes, and the first afterwards.
-That time is a judgement, not a measurement. With a fourth machine, the arbiter serves both orders for those 5 minutes, in which a repair usually replaces A.
+With the witness, restarts of processes need no suspension, and a shutdown still makes one. So three machines now choose the second row for 60 s, or 30 s after an exit, and the first afterwards.
+Those times are a judgement, not a measurement. They were 5 minutes at first, until an independent model-run test reported the cost below as a regression. With a fourth machine, the arbiter serves both orders for 5 minutes, in which a repair usually replaces A.
 The final suspension then lets the others survive a power loss of all machines, which also restarts the arbiter.
 
 ## Cost
 
-- For 5 minutes instead of 11 s after A's failure, a rebooted B waits for A if there is no arbiter, or if that has restarted too.
+- Until the final suspension, instead of for 11 s after A's failure, a rebooted B waits for A if there is no arbiter, or if that has restarted too.
 - In the same time, a rebuild from one survivor is provably lossless only if an arbiter still has its token after the seal. Otherwise the other two may have continued without it.
 - A stop no longer fences a majority that a rebuild has declared lost. Its restart behind a partition looks like the cold start that must serve, so it accepts writes until it learns of the rebuild.
   An independent model-run test showed that. Such nodes must stay stopped, or be emptied or rebooted first.

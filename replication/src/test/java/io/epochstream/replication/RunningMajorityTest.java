@@ -86,7 +86,7 @@ class RunningMajorityTest {
     } else {
       cluster.getNode(3).crash();
     }
-    cluster.runMillis(3 * SUSPENSION_MILLIS);
+    cluster.runMillis((nodeCount == 4 ? 8 : isSilent ? 5 : 2) * SUSPENSION_MILLIS);
     cluster.getNode(failedId).cutPower();
     cluster.network.heal();
     if (!isSilent) {
@@ -187,12 +187,16 @@ class RunningMajorityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void allMachinesRebootAfterALongOutageOfOneVoter(int nodeCount) {
+  @CsvSource({"3,false,31", "3,true,62", "4,false,301"})
+  void allMachinesRebootAfterALongOutageOfOneVoter(int nodeCount, boolean isSilent, int seconds) {
     startCluster(nodeCount);
-    cluster.getNode(3).crash();
+    if (isSilent) {
+      cluster.isolateNode(3);
+    } else {
+      cluster.getNode(3).crash();
+    }
     cluster.proposing = false;
-    cluster.runMillis(301_000);
+    cluster.runMillis(1000L * seconds);
 
     cluster.proposing = true;
     cluster.nodes.forEach(TestNode::cutPower);
@@ -230,9 +234,23 @@ class RunningMajorityTest {
     cluster.runMillis(1000);
 
     KnownIssues.expectFailure(
-        "A stream can end with data-lost although it lacks nothing",
+        "Two of three machines that crash within a minute can need a lossy rebuild",
         "Expecting value to be true",
         () -> assertThat(isFirstNodeLossless()).isTrue());
+  }
+
+  @Test
+  void secondOfThreeMachinesRebootsBesideADeadOne() throws Exception {
+    startCluster(3);
+    cluster.getNode(3).crash();
+    cluster.runMillis(2 * SUSPENSION_MILLIS);
+    rebootNode(2);
+    cluster.runMillis(SUSPENSION_MILLIS);
+
+    KnownIssues.expectFailure(
+        "Two of three machines that crash within a minute can need a lossy rebuild",
+        "Optional to contain a value",
+        () -> assertThat(cluster.findLeader(0)).isPresent());
   }
 
   private boolean isFirstNodeLossless() {

@@ -230,7 +230,7 @@ class SuspensionTest {
     cluster.runMillis(SUSPENSION_MILLIS);
 
     KnownIssues.expectFailure(
-        "A node that was away for over 5 minutes cannot replace a second failed node",
+        "A node with a final suspension cannot replace a second failed node",
         "Optional to contain a value",
         () -> assertThat(cluster.findLeader(0)).isPresent());
   }

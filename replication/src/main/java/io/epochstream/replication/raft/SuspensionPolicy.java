@@ -22,7 +22,12 @@ import java.util.stream.Stream;
  * the voter is unlikely to return first. See journal/running-majority.md.
  */
 final class SuspensionPolicy {
-  private static final int FINAL_DELAY_FACTOR = 30;
+
+  // The delays of a final suspension, as multiples of the suspension delay.
+  private static final int FINAL_FACTOR_WITH_ARBITER = 30;
+  private static final int FINAL_FACTOR_AFTER_SILENCE = 6;
+  private static final int FINAL_FACTOR_AFTER_EXIT = 3;
+
   private static final long READ_INTERVAL_NANOS = 250_000_000;
 
   private final NodeContext node;
@@ -66,7 +71,7 @@ final class SuspensionPolicy {
     if (dueIds.isEmpty()
         || !node.witness().isEnabled()
         || (!kept.suspendedIds().isEmpty() && kept.arbiter().isNone())
-        || dueIds.stream().anyMatch(this::isFinalSuspensionDue)) {
+        || dueIds.stream().anyMatch(id -> isFinalSuspensionDue(current, id))) {
       return current.withSuspensions(dueIds, Arbiter.NONE);
     }
     // A voter is no arbiter for its own failure, but lets another voter reboot.
@@ -100,8 +105,16 @@ final class SuspensionPolicy {
     }
   }
 
-  private boolean isFinalSuspensionDue(int voterId) {
+  /** Without an arbiter, each second of the delay is one in which no other machine may crash. */
+  private boolean isFinalSuspensionDue(Configuration current, int voterId) {
+    int factor = FINAL_FACTOR_WITH_ARBITER;
+    if (streamOutsideNodeIds(current).findAny().isEmpty()) {
+      factor =
+          node.transport().hasExited(voterId)
+              ? FINAL_FACTOR_AFTER_EXIT
+              : FINAL_FACTOR_AFTER_SILENCE;
+    }
     return node.transport().getUnreachableNanos(voterId)
-        > FINAL_DELAY_FACTOR * node.settings().suspensionDelay().toNanos();
+        > factor * node.settings().suspensionDelay().toNanos();
   }
 }
