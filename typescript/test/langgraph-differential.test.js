@@ -99,19 +99,16 @@ class Experiment {
     const numbered = new Map(
       values.labels.toSorted().map((label, index) => [label, `${label.split("#")[0]}#${index}`]),
     );
-    const normalizeRecords = (list) => (program.style === "buffer" ? list.join("").split(" ") : list);
+    // A subgraph also returns its input, which an update changes by ending a step, or the graph, early.
+    const isComparable = (record) => !description.includes("by update") || !program.isInputLabel(record);
+    const normalizeRecords = (list) =>
+      program.style === "buffer" ? list.join("").split(" ") : list.filter(isComparable);
     const records = normalizeRecords(
       committedRecords.map((record) =>
         record.replace(/leaf\d+#[0-9a-f]{6}/g, (label) => numbered.get(label) ?? label),
       ),
     );
-    // An update can end the graph early. The reference still runs the later subgraphs, which return their input.
-    const hasRun = ({ name, steps }) =>
-      values.labels.some((label) => label.startsWith(`${name}#`)) || steps.flat().some(hasRun);
-    const skippedNames = program.steps.flat().flatMap((node) => (hasRun(node) ? [] : node.name));
-    const expected = normalizeRecords(await this.getReferenceRecords([...numbered.values()])).filter(
-      (record) => !skippedNames.includes(record.split(" ")[0]),
-    );
+    const expected = normalizeRecords(await this.getReferenceRecords([...numbered.values()]));
     // A node's records race with the loop's, and an update can make a leaf run twice.
     const isOrdered =
       program.maxWidth === 1 && program.style !== "mixed" && numbered.size === program.leafNames.length;

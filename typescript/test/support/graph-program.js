@@ -137,6 +137,13 @@ export class Program {
     return JSON.stringify({ style, isFunctional, durability, hasRetries, hasInterrupts, maxWidth });
   }
 
+  /** Whether `record` has the name of an outermost node, and the label of a leaf outside that node. */
+  isInputLabel(record) {
+    const [, nodeName, leafName] = /^(\w+) (leaf\d+)#/.exec(record) ?? [];
+    const containsLeaf = ({ name, steps }) => name === leafName || steps.flat().some(containsLeaf);
+    return this.steps.flat().some((node) => node.name === nodeName && !containsLeaf(node));
+  }
+
   #drawSteps(depth) {
     const drawArray = (maxLength, drawElement) =>
       Array.from({ length: 1 + this.random.drawInteger(maxLength) }, drawElement);
