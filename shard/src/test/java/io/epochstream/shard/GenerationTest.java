@@ -214,6 +214,23 @@ class GenerationTest {
   }
 
   @Test
+  void deleteByPlainNameRemovesTheResolversTemporaryGenerations() {
+    String unrelated = FIRST + ".2~side";
+    write(FIRST, "workflow", 1, START_MS, "kept");
+    for (String stream :
+        List.of(
+            FIRST + ".held~side", FIRST + "~side.held~side", SECOND + ".copy~side", unrelated)) {
+      write(stream, "child/1/a", 1, START_MS, "copy");
+    }
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    shard.execute(createSeed(SECOND, FIRST, START_MS + 1));
+
+    shard.execute(new Command.Delete(NAME, 0));
+
+    assertThat(shard.listStreams(CONVERSATION, 10)).containsExactly(unrelated);
+  }
+
+  @Test
   void abortFencesTheSideGenerationOfAnEndedFork() {
     write(FIRST, "workflow", 1, START_MS, "kept");
     TestAttempt discarded = new TestAttempt(FIRST, "child/2/a", 1, 1);

@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * request finds the rest after a failure.
  */
 final class ExecutionDeleter {
+  /** Follows a generation's name in those of the side generations that a resolver adds to it. */
+  private static final Pattern RESOLVER_SUFFIX = Pattern.compile("\\.(held|copy)~side$");
+
   private final AppliedState state;
   private final RequestSender sender;
   private final Command.Delete delete;
@@ -94,6 +99,10 @@ final class ExecutionDeleter {
     incarnations.put(name, stream.incarnation());
     visitedStreams.add(name);
     addDependency(name, isSide ? StreamNames.removeSuffixes(name) : stream.next());
+    Matcher suffix = RESOLVER_SUFFIX.matcher(name);
+    if (suffix.find()) {
+      addDependency(name, StreamNames.removeSuffixes(name.substring(0, suffix.start())));
+    }
   }
 
   private void addDependency(String stream, @Nullable String next) {
