@@ -36,6 +36,8 @@ that a later one has replaced in whole or in part.
 | [failed-link](failed-link.md) | Transfer leadership to the third voter when the leader cannot reach a follower |
 | [partition-healing](partition-healing.md) | Replace a stalled connection when its node becomes leader |
 | [slow-rebuild](slow-rebuild.md) | Let the leader serve snapshots and retain the log for them, and show recovery in the status |
+| [running-majority](running-majority.md) | Let a running majority serve, with a boot witness and an arbiter |
+| [backup-witness](backup-witness.md) | Stop a replaced majority that reaches the backup |
 
 ## Placement and operations
 
@@ -76,6 +78,7 @@ that a later one has replaced in whole or in part.
 | [store-cpu](store-cpu.md) | Keep write batches open for 20 s, keep segment files open, and share the work of listings |
 | [write-batch-length](write-batch-length.md) | Keep checkpoints and superseded deadlines from cutting write batches short |
 | [stream-row-cache](stream-row-cache.md) | Keep the encoded rows of evicted streams, in proportion to the active ones |
+| [large-backups](large-backups.md) | Verify, restore and collect 6,000 shards in bounded memory |
 
 ## Readers
 
@@ -213,6 +216,7 @@ that a later one has replaced in whole or in part.
 | [unusual-loads](unusual-loads.md) | Skip the outcomes of parallel tasks, and let a reader's pages grow with its backlog |
 | [soak](soak.md) | Measure memory growth by the live heap plus native memory |
 | [cost-of-fixes](cost-of-fixes.md) | Keep the fixes of 0.3.0, although they raise latency |
+| [thousand-machines](thousand-machines.md) | Found, upgrade and repair a cluster of 2,880 nodes |
 
 ## Bugs
 
