@@ -301,6 +301,23 @@ test.concurrent.for([undefined, "kill before checkpoint", "kill after copy"])(
   },
 );
 
+test.concurrent("a recovered fork does not repeat a trimmed copy", async (context) => {
+  const { forkId, startWorker, startResolver } = await forkSerialWorkflow(context);
+  await startWorker("killed", "kill after copy").exited;
+  await fetch(`${urls[0]}/v1/streams/trim`, {
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify({ stream: forkId, offset: 1 }),
+  });
+
+  startWorker("fork");
+  startResolver({ sweepIdleThresholdMs: 100 });
+
+  const describeFork = () => client.admin.describeStream(forkId);
+  await context.expect.poll(describeFork).toMatchObject({ closed: true });
+  context.expect(await describeFork()).toMatchObject({ nextOffset: 1, endReason: "failed" });
+});
+
 test.concurrent("a fork fails if the records of an inherited step are deleted", async (context) => {
   const deleteStream = async (stream) => client.admin.deleteStream(await client.admin.describeStream(stream));
   const { forkReader, startWorker, startResolver } = await forkSerialWorkflow(context, deleteStream);

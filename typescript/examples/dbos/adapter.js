@@ -241,6 +241,9 @@ export async function openWorkflowStream(client, dbos, stream) {
   /** @type {Map<string, Commit[]>} */
   const commitsByStream = new Map();
 
+  /** @type {ReturnType<typeof readCommittedTasks> | undefined} */
+  let earlierOutput;
+
   /**
    * A fork inherits the checkpoints of earlier steps, whose records are in another workflow's stream.
    *
@@ -255,10 +258,13 @@ export async function openWorkflowStream(client, dbos, stream) {
     }
     // The claim has decided the copies of all earlier executions.
     const run = await getRun();
-    const ownCommits = commitsByStream.get(stream) ?? (await readCommits(client, stream));
-    commitsByStream.set(stream, ownCommits);
-    if (ownCommits.some(({ epoch }) => epoch[1] === task)) {
+    const { tasks, isTrimmed } = await (earlierOutput ??= readCommittedTasks(client, stream));
+    // A trim may have removed the copy, which follows the earlier steps and precedes the later ones.
+    if (tasks.some((other) => other === task || (isTrimmed && other > task))) {
       return;
+    }
+    if (isTrimmed && tasks.every((other) => concurrentTasks.includes(other))) {
+      throw new Error(`the fork cannot tell whether a trim of stream ${stream} has removed task ${task}`);
     }
     const records = await readStepRecords(client, original, commitsByStream);
     const writer = await openAttempt([run, task, 0], UNUSED_STEP_ID, concurrentTasks);
@@ -336,6 +342,15 @@ export async function openWorkflowStream(client, dbos, stream) {
 async function readCommits(client, stream) {
   const { events } = await client.readHistory(stream, { lastAttempts: Number.MAX_SAFE_INTEGER });
   return events.filter((event) => event.type === "records");
+}
+
+/**
+ * @param {EpochStreamClient} client
+ * @param {string} stream
+ */
+async function readCommittedTasks(client, stream) {
+  const tasks = (await readCommits(client, stream)).map(({ epoch }) => epoch[1]);
+  return { tasks, isTrimmed: ((await client.admin.describeStream(stream))?.firstOffset ?? 0) > 0 };
 }
 
 /**
