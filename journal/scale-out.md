@@ -253,8 +253,8 @@ It needs `-Depochstream.largeTests=true`. On one 32-vCPU host, 100 node processe
 | Throughput | `e4d4e38` for the table, and `ccefe62d` |
 | One slow node | See [slow-nodes.md](slow-nodes.md#measurements) |
 | Growth, shrinking and a rolling restart | `07f67ff`; the splits at `ff5fe6a` |
-| Many small machines | 100 machines at `447c118`, with their start at `8fdd98f`; 1,000 machines at `f41c25d` |
-| The controller's work | `7e3e369c`; 1,000 machines at `22d5ac1` |
+| Many small machines | See [1,000 machines](thousand-machines.md). The runs above: 100 machines at `447c118`, with their start at `8fdd98f`; 1,000 machines at `f41c25d` |
+| The controller's work | `7e3e369c`; 1,000 machines at `64f80590` |
 | An idle node | `c67eed5c` and `3aa4b4d0` |
 
 ## Open

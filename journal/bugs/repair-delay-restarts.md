@@ -2,7 +2,7 @@
 
 A [run on separate machines](../thousand-machines.md) found it.
 
-**Symptom.** On 96 one-core machines, 5 lost ones were repaired after 170 s instead of 60. The controller's leader was shed twice because its machine was slow. A change every minute would have prevented the repair.
+**Symptom.** On 96 one-core machines, the repair of 5 lost ones began after 170 s instead of 60. The controller's leader was shed twice because its machine was slow. A change every minute would have prevented the repair.
 
 **Cause.** Only the leader measured the repair delay, from the start of its term.
 
