@@ -1,13 +1,13 @@
-# A TTL started early if its reader left during an outage
+# A TTL starts early if its reader leaves during an outage
 
-A model found it by reading the code.
+Open. A model found it by reading the code, and a scripted simulation shows it.
 
-**Symptom.** The stream expired one TTL after the reader's last lease, although the reader had stayed longer.
+**Symptom.** The stream expires one TTL after the reader's last lease, although the reader has stayed longer.
 
-**Cause.** The renewals failed during the outage. The release was sent once, and starts the TTL no later than the lease's end.
+**Cause.** The outage ends the reader's subscription, and with it the node's renewals. No node holds its lease when it leaves.
 
-**Fix.** If its lease has lapsed when the reader leaves, `TailLease` keeps renewing until one renewal succeeds or a TTL has passed, and then releases it.
+**Tried.** `TailLease` kept renewing a lapsed lease after its release. That changed nothing, because no lease is left to release, and was reverted. The first test passed with and without it; its outage ended too soon after the reader had left.
 
-**Cost.** The TTL then starts at the end of the outage. Such a reader keeps a timer until then.
+**Left to try.** A lease whose replica is lost could repeat one renewal until it succeeds, so that the TTL starts at the end of the outage.
 
-**Test.** `TtlRenewalTest.ttlStartsNoEarlierThanAReaderThatLeavesDuringAnOutage`.
+**Test.** `TtlRenewalTest.ttlStartsNoEarlierThanAReaderThatLeavesDuringAnOutage` is an expected failure.

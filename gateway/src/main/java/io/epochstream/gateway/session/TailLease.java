@@ -41,10 +41,6 @@ final class TailLease implements ClusterChannel.Subscriber {
 
   private long ttlMs = Expiry.UNSET;
   private long backoffMs = MIN_BACKOFF_MS;
-  private long stopNanos;
-
-  /** The time up to which the acknowledged renewals cover the reader. */
-  private long leaseEndNanos;
 
   /** A release must not overtake these renewals. */
   private int unansweredCount;
@@ -55,7 +51,6 @@ final class TailLease implements ClusterChannel.Subscriber {
     this.stream = stream;
     this.reader = reader;
     this.silenceNanos = silenceNanos;
-    leaseEndNanos = group.ioLoop.nanoTime();
   }
 
   @Override
@@ -91,7 +86,6 @@ final class TailLease implements ClusterChannel.Subscriber {
   void stopRenewals(boolean releases) {
     if (state == State.HELD) {
       state = releases ? State.RELEASED : State.ABANDONED;
-      stopNanos = group.ioLoop.nanoTime();
       timer.cancel();
       subscription.cancel();
       releaseIfDue();
@@ -99,14 +93,7 @@ final class TailLease implements ClusterChannel.Subscriber {
   }
 
   private void releaseIfDue() {
-    if (state != State.RELEASED || unansweredCount > 0 || ttlMs == Expiry.UNSET) {
-      return;
-    }
-    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(group.ioLoop.nanoTime() - stopNanos);
-    if (stopNanos - leaseEndNanos > 0 && elapsedMs < ttlMs) {
-      // The lease has lapsed under its reader, so a release alone would start the TTL early.
-      scheduleRetry();
-    } else {
+    if (state == State.RELEASED && unansweredCount == 0 && ttlMs != Expiry.UNSET) {
       boolean unused = trySend(/* leaseMs= */ 0, response -> {});
     }
   }
@@ -116,15 +103,14 @@ final class TailLease implements ClusterChannel.Subscriber {
       return;
     }
     long startNanos = group.ioLoop.nanoTime();
-    long silentNanos = state == State.HELD ? Math.max(0, silenceNanos.getAsLong()) : 0;
-    long leaseMs = Command.RenewTtl.MAX_LEASE_MS - TimeUnit.NANOSECONDS.toMillis(silentNanos);
+    long leaseMs =
+        Command.RenewTtl.MAX_LEASE_MS
+            - TimeUnit.NANOSECONDS.toMillis(Math.max(0, silenceNanos.getAsLong()));
     if (leaseMs > 0
         && trySend(leaseMs, response -> handleResponse(response, startNanos, leaseMs))) {
       unansweredCount++;
-    } else if (state == State.HELD) {
-      scheduleRetry();
     } else {
-      releaseIfDue();
+      scheduleRetry();
     }
   }
 
@@ -147,9 +133,6 @@ final class TailLease implements ClusterChannel.Subscriber {
   /** After a permanent refusal, such as for a deleted stream, only a snapshot starts a renewal. */
   private void handleResponse(Response response, long startNanos, long leaseMs) {
     unansweredCount--;
-    if (!(response instanceof Response.Refused failure && failure.code().isRetryable())) {
-      leaseEndNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(leaseMs);
-    }
     if (state != State.HELD) {
       releaseIfDue();
     } else if (!(response instanceof Response.Refused refusal)) {
