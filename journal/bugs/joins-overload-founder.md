@@ -10,6 +10,6 @@ A [run on separate machines](../thousand-machines.md) found it.
 
 **Rejected.** Longer timeouts would avoid the wasted handshakes, but the transport gives up after 3 s. Connections that stay open would need a third of the handshakes, and a change of the protocol.
 
-**Cost.** A node whose seeds were silent can wait as long again after their return, for up to 3 minutes.
+**Cost.** A node whose seeds were silent can wait as long again after their return, for up to 3 minutes. An independent model-run test measured 77 s after a silence of 150 s, against 7 s in 0.4.0.
 
 **Tests.** `LargeClusterTest.joinsDoNotOverloadTheFounder`, whose model has 1 of 3,000 nodes after 20 minutes without the fix, and all after 14 minutes with it.

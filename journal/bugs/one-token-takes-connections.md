@@ -16,3 +16,5 @@ replaces the dominant token's oldest connection. Any other gets the usual 503. T
 **Still open.** One token can fill the memory for unanswered requests, which no eviction frees, and the limit on open files. A holder of many tokens counts as many callers.
 
 **Tests.** `ConnectionLimitsTest`, `ConnectionLifetimeTest`, `FrameDecoderTest.tokensTakeTurns` and `OutputBudgetTest`. The expected failure is in `SessionGuardTest`.
+
+A second test found that the first victim was an HTTP/2 connection, with the streams of all its tokens. Its streams now yield first (`ConnectionLimitsTest`).

@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import io.epochstream.controller.ClusterFounder;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.simulation.Scheduler;
 import io.epochstream.testsupport.simulation.SimulatedProcess;
 import java.time.Duration;
@@ -44,10 +45,32 @@ class LargeClusterTest {
 
   @Test
   void joinsDoNotOverloadTheFounder() {
-    ClusterFounder founder = new ClusterFounder(firstClient, "id", nodes.get(0), nodes.size(), 3);
+    ClusterFounder founder = startFounding(nodes.size());
+
+    scheduler.runUntil(() -> !founder.listMembers().isEmpty(), Duration.ofMinutes(20));
+    assertThat(founder.listMembers()).as(founder.describeProgress()).hasSize(nodes.size());
+  }
+
+  @Test
+  void foundingEndsSoonAfterASilentSeedHasStarted() throws Exception {
+    ClusterFounder founder = startFounding(3);
+    network.setHandler(nodes.get(0).address(), (request, callback) -> {});
+    scheduler.runUntil(() -> false, Duration.ofMinutes(5));
+
+    serveRequests(nodes.get(0), founder);
+    scheduler.runUntil(() -> false, Duration.ofSeconds(15));
+
+    KnownIssues.expectFailure(
+        "A node waits up to 3 minutes after a silent seed has started",
+        "size: 3",
+        () -> assertThat(founder.listMembers()).hasSize(3));
+  }
+
+  private ClusterFounder startFounding(int nodeCount) {
+    ClusterFounder founder = new ClusterFounder(firstClient, "id", nodes.get(0), nodeCount, 3);
     serveRequests(nodes.get(0), founder);
     List<HostAndPort> seeds = nodes.stream().limit(3).map(NodeInfo::address).toList();
-    for (NodeInfo node : nodes.subList(1, nodes.size())) {
+    for (NodeInfo node : nodes.subList(1, nodeCount)) {
       serveRequests(
           node, (request, callback) -> callback.accept(new ControlMessage.Unavailable("waiting")));
       new JoinClient(
@@ -60,9 +83,7 @@ class LargeClusterTest {
               reply -> {})
           .start();
     }
-
-    scheduler.runUntil(() -> !founder.listMembers().isEmpty(), Duration.ofMinutes(20));
-    assertThat(founder.listMembers()).as(founder.describeProgress()).hasSize(nodes.size());
+    return founder;
   }
 
   private void serveRequests(NodeInfo node, ControlSession.RequestHandler handler) {

@@ -8,6 +8,7 @@ import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.ReceiveBudget;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,6 +56,10 @@ public final class ConnectionLimits {
   private static final class Permit {
     final Channel socket;
     boolean isProvisional;
+
+    /** Whether it has carried HTTP/2 streams, which can belong to other tokens. */
+    volatile boolean hasStreams;
+
     @Nullable Long tokenHash;
 
     Permit(Channel socket, boolean isProvisional) {
@@ -92,6 +97,10 @@ public final class ConnectionLimits {
     if (requiresTokens) {
       Permit permit = new Permit(socket, isOverLimit);
       socket.attr(PERMIT).set(permit);
+      Permit parent = socket.parent() == null ? null : socket.parent().attr(PERMIT).get();
+      if (parent != null) {
+        parent.hasStreams = true;
+      }
       socket.closeFuture().addListener(closed -> removePermit(permit));
       ConnectionBudget.addPermitHolder(socket);
     } else {
@@ -128,7 +137,7 @@ public final class ConnectionLimits {
         replaced =
             assignedPermits.stream()
                 .filter(other -> dominantHash.equals(other.tokenHash))
-                .findFirst()
+                .min(Comparator.comparing(other -> other.hasStreams))
                 .orElseThrow();
         removePermit(replaced);
       }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.runtime.MemoryAccount;
 import io.epochstream.runtime.netty.ConnectionBudget;
+import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,8 +42,27 @@ class ConnectionLimitsTest {
     assertThat(limits.getConnectionCount()).isEqualTo(MAX_CONNECTIONS);
   }
 
+  @Test
+  void streamYieldsBeforeTheConnectionThatCarriesIt() {
+    assertThat(tryConnect("first")).isTrue();
+    EmbeddedChannel parent = sockets.get(0);
+    for (int i = 1; i < MAX_CONNECTIONS; i++) {
+      EmbeddedChannel stream =
+          new EmbeddedChannel(parent, DefaultChannelId.newInstance(), true, false);
+      assertThat(tryConnect(stream, "first")).isTrue();
+    }
+
+    assertThat(tryConnect("second")).isTrue();
+
+    assertThat(parent.isOpen()).isTrue();
+    assertThat(sockets.get(1).isOpen()).isFalse();
+  }
+
   private boolean tryConnect(String token) {
-    EmbeddedChannel socket = new EmbeddedChannel();
+    return tryConnect(new EmbeddedChannel(), token);
+  }
+
+  private boolean tryConnect(EmbeddedChannel socket, String token) {
     budget.addChannel(socket);
     if (!limits.tryAdmitConnection(socket)) {
       return false;

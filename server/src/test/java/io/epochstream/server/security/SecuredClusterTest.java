@@ -39,6 +39,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.server.node.EmbeddedCluster;
+import io.epochstream.testsupport.KnownIssues;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.net.Socket;
@@ -301,6 +302,39 @@ class SecuredClusterTest {
   }
 
   @Test
+  void grantOnADeletedGenerationDoesNotCoverAReusedId() throws Exception {
+    String source = StreamNames.pinGeneration("reused", "a");
+    String fork = StreamNames.pinGeneration("reused", "b");
+    String adminToken = createToken(600, Grant.forStream(ADMIN, "reused"));
+    try (EpochStreamClient admin = createClient(() -> adminToken)) {
+      writeAttempt(admin, source, 1);
+      admin.getAdmin().supersedeStream(source, fork).get();
+      admin
+          .getAdmin()
+          .seedStream(
+              new Command.Seed(
+                  fork,
+                  source,
+                  List.of(),
+                  List.of(),
+                  "application/json",
+                  "",
+                  System.currentTimeMillis()))
+          .get();
+    }
+    assertThat(getStatus("DELETE", "/v1/stream/reused?generations=all", adminToken)).isEqualTo(204);
+    assertThat(getStatus("PUT", "/v1/stream/reused%1Fb", adminToken)).isEqualTo(201);
+
+    int status =
+        getStatus("GET", "/v1/stream/reused%1Fb", createToken(600, Grant.forStream(READ, source)));
+
+    KnownIssues.expectFailure(
+        "A grant on a deleted generation reads a stream that reuses its fork's id",
+        "403",
+        () -> assertThat(status).isEqualTo(403));
+  }
+
+  @Test
   void grantOnAGenerationAllowsReadsOfItsForksAndOfNoOtherStream() throws Exception {
     List<String> chain =
         Stream.of("a", "b", "c", "d").map(id -> StreamNames.pinGeneration("fork", id)).toList();
@@ -348,6 +382,8 @@ class SecuredClusterTest {
     }
     assertThat(getStatus("GET", "/v1/events?stream=fork%1Fd&stream=fork%1Fother", token))
         .isEqualTo(403);
+    String set = "{\"streams\": [{\"stream\": \"fork\\u001fd\"}]}";
+    assertThat(sendRequest("POST", "/v1/events", token, set).body()).contains("event: end");
     assertThat(getStatus("DELETE", "/v1/stream/fork%1Fd", token)).isEqualTo(403);
     assertThat(
             getStatus(
@@ -487,9 +523,14 @@ class SecuredClusterTest {
 
   private static HttpResponse<String> sendRequest(String method, String path, String token)
       throws Exception {
+    return sendRequest(method, path, token, "");
+  }
+
+  private static HttpResponse<String> sendRequest(
+      String method, String path, String token, String body) throws Exception {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(cluster.getUrls().get(0).resolve(path))
-            .method(method, HttpRequest.BodyPublishers.noBody());
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
     if (!token.isEmpty()) {
       request.header("Authorization", "Bearer " + token);
     }

@@ -199,11 +199,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
       if (gateway.isDraining()) {
         request.disableKeepAlive();
       }
-      boolean isTail = request.getRawPath().equals("/v1/events");
       exchange.start();
-      if (isTail && exchange != null) {
-        releaseBody(request);
-      }
     }
     dispatching = false;
     if (!hasUnansweredRequest() && assembler.pollContinueExpected()) {
@@ -382,7 +378,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     context.close();
   }
 
-  private void releaseBody(IncomingRequest request) {
+  void releaseBody(IncomingRequest request) {
     request.discardBody();
     releaseReservation();
   }

@@ -491,7 +491,7 @@ public final class HttpExchange {
   /** A handler checks its access first, so it can start again once its forks are authorized. */
   private void routeRequest() {
     try {
-      gateway.routeRequest(this);
+      startHandler();
     } catch (UnauthorizedForksException e) {
       releaseParsedBytes();
       reserveStateBytes(e.reads.stream().mapToLong(ForkRead::estimateBytes).sum());
@@ -499,10 +499,18 @@ public final class HttpExchange {
     }
   }
 
+  private void startHandler() {
+    boolean followsEvents = request.getRawPath().equals("/v1/events");
+    gateway.routeRequest(this);
+    if (followsEvents && !finished) {
+      connection.releaseBody(request); // A tail would hold it indefinitely.
+    }
+  }
+
   private void authorizeForks(List<ForkRead> reads, int index) {
     if (index == reads.size()) {
       readableForks = reads.stream().map(ForkRead::stream).collect(toUnmodifiableSet());
-      gateway.routeRequest(this);
+      startHandler();
       return;
     }
     gateway
