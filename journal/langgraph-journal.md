@@ -53,4 +53,4 @@ Of the states that 0.4.0 saved and resumed exactly, all resume exactly: 197 in P
 - The record for an interrupt that the activity itself answers, if the attempt fails within the resumed step. No save of LangGraph carries it until that step ends.
 - In TypeScript, a loop's context does not reach the caller of a generator at its first item, or after a skipped one. That record stays after a failure unless it contains the item's text.
 - A subgraph's input message, which LangGraph omits only if a node of this run has read it. A resume that skips all those nodes emits it.
-- A retry that reads the state with the checkpointer's `list`, or with `getTuple` in JavaScript, which cannot enumerate subclasses, and does not call the graph. A `list` holds its connection's lock while it yields.
+- A retry that reads the state with the checkpointer's `get_tuple` or `list`, which each checkpointer implements itself, and does not call the graph.

@@ -8,4 +8,4 @@ Only a reset run starts before an activity of another generation, so a new execu
 A further independent test completed half an answer when a workflow's retry resumed the thread. A retry starts later, like a new execution, so the scope header now has `firstRunId` and `retried`.
 A workflow worker of 0.4.0 omits them. The retry of a cron run also refuses the state of an earlier cron run, because both have the same first run.
 
-A retry that read the state with `get_tuple` was not detected either. Python now wraps that method in every checkpointer class, in place of `get` and `get_state`, which call it.
+A retry that reads the state with `get_tuple` is still not detected. Wrapping that method in every checkpointer class (b3c569ae) was undone: it also refused a retry that saw the used thread and answered in full on a new one.

@@ -78,7 +78,7 @@ async def test_retry_without_a_loop_restores_the_records_of_the_first_loop():
     assert await run_attempts(stream_or_invoke) == ["P", "lan. "]
 
 
-@pytest.mark.parametrize("method", ["get_state", "get_state_history", "get", "get_tuple"])
+@pytest.mark.parametrize("method", ["get_state", "get_state_history", "get"])
 async def test_retry_that_only_reads_the_finished_state_is_refused(method):
     node = Scenario("astream").create_node("Canberra")
     graph = build_graph({"answer": node}, checkpointer=InMemorySaver())
@@ -86,7 +86,6 @@ async def test_retry_that_only_reads_the_finished_state_is_refused(method):
         "get_state": lambda: graph.get_state(CONFIG).values,
         "get_state_history": lambda: list(graph.get_state_history(CONFIG)),
         "get": lambda: graph.checkpointer.get(CONFIG),
-        "get_tuple": lambda: graph.checkpointer.get_tuple(CONFIG),
     }[method]
 
     async def answer_once():
@@ -403,7 +402,7 @@ async def test_retry_that_reads_the_checkpointer_directly_commits_no_empty_answe
     graph = build_graph({"answer": node}, checkpointer=InMemorySaver())
 
     async def answer_once():
-        if not list(graph.checkpointer.list(CONFIG)):
+        if graph.checkpointer.get_tuple(CONFIG) is None:
             await write_items(stream_text(graph))
         fail_first_attempt()
 
@@ -499,26 +498,6 @@ async def test_call_with_an_equal_input_withdraws_the_failed_run(failure, second
 
     kept = [] if second_question == "capital?" else ["Plan. "]
     assert await run_attempts(call_twice) == [*kept, "Plan. ", "Canberra"]
-
-
-async def test_retry_that_only_reads_a_checkpointer_of_a_later_class_is_refused():
-    InMemoryOutput().wrap_activity(fail_first_attempt)
-
-    class CustomSaver(InMemorySaver):
-        async def aget_tuple(self, config):
-            # This thread lacks the activity's context.
-            return await asyncio.get_running_loop().run_in_executor(None, self.get_tuple, config)
-
-    node = Scenario("astream").create_node("Canberra")
-    graph = build_graph({"answer": node}, checkpointer=CustomSaver())
-
-    async def answer_once():
-        if await graph.checkpointer.aget_tuple(CONFIG) is None:
-            await write_items(stream_text(graph))
-        fail_first_attempt()
-
-    with pytest.raises(ApplicationError, match="has only read its state"):
-        await run_attempts(answer_once)
 
 
 async def test_skipped_node_does_not_move_the_earlier_records_of_its_subagent():

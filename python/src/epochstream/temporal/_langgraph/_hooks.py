@@ -32,7 +32,7 @@ from ._item_queue import ItemQueue
 from ._loops import WatchedAsyncGenerator, WatchedGenerator, track_collection
 from ._pregel_loop import LOOP_METHODS, WatchedAsyncLoop, WatchedSyncLoop, refuse_writes
 from ._scopes import Scope, current_event_queue, enter_savepoint, find_scope
-from ._stored_state import STATE_WRAPPERS, watch_savers
+from ._stored_state import STATE_WRAPPERS
 
 _END = object()
 _STREAMING_CLASSES = (
@@ -86,7 +86,6 @@ def install_hooks() -> None:
     replacements = [(owner, name, wrap(getattr(owner, name))) for owner, name, wrap in wrappers]
     for replacement in replacements:
         setattr(*replacement)
-    watch_savers()
     gc.callbacks.append(track_collection)
 
 

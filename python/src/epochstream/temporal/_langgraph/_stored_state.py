@@ -1,10 +1,7 @@
 """Notes the states that an activity reads, because it may return one without the graph's output."""
 
-import contextlib
 import functools
-import inspect
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextvars import ContextVar
 from typing import Any
 
 from langgraph.checkpoint.base import BaseCheckpointSaver
@@ -15,8 +12,6 @@ from ._attempt_graphs import get_graphs
 from ._journal import SaverCalls, arun_saver_calls, run_saver_calls
 
 Method = Callable[..., Any]
-
-_is_reading: ContextVar[bool] = ContextVar("epochstream_is_reading", default=False)
 
 
 def _inspect_state(saver: Any, config: Any, metadata: Any) -> SaverCalls:
@@ -46,6 +41,30 @@ def _inspect_state(saver: Any, config: Any, metadata: Any) -> SaverCalls:
             )
 
 
+def _watch_get_state(get_state: Method) -> Method:
+    @functools.wraps(get_state)
+    def read_state(graph: Any, *arguments: Any, **options: Any) -> Any:
+        state = get_state(graph, *arguments, **options)
+        run_saver_calls(
+            graph.checkpointer, _inspect_state(graph.checkpointer, state.config, state.metadata)
+        )
+        return state
+
+    return read_state
+
+
+def _watch_aget_state(aget_state: Method) -> Method:
+    @functools.wraps(aget_state)
+    async def read_state(graph: Any, *arguments: Any, **options: Any) -> Any:
+        state = await aget_state(graph, *arguments, **options)
+        await arun_saver_calls(
+            graph.checkpointer, _inspect_state(graph.checkpointer, state.config, state.metadata)
+        )
+        return state
+
+    return read_state
+
+
 def _watch_history(get_history: Method) -> Method:
     @functools.wraps(get_history)
     def read_states(graph: Any, *arguments: Any, **options: Any) -> Iterator[Any]:
@@ -70,60 +89,33 @@ def _watch_async_history(aget_history: Method) -> Method:
     return read_states
 
 
-@contextlib.contextmanager
-def _enter_read() -> Iterator[bool]:
-    """Yields false within another read, because a checkpointer that delegates may hold a lock."""
-    token = _is_reading.set(True)
-    try:
-        yield token.old_value is not True
-    finally:
-        _is_reading.reset(token)
-
-
-def _watch_get_tuple(get_tuple: Method) -> Method:
-    @functools.wraps(get_tuple)
-    def read_checkpoint(saver: Any, *arguments: Any, **options: Any) -> Any:
-        with _enter_read() as is_direct:
-            saved = get_tuple(saver, *arguments, **options)
-            if is_direct and saved is not None and find_output() is not None:
-                run_saver_calls(saver, _inspect_state(saver, saved.config, saved.metadata))
-            return saved
+def _watch_get(get: Method) -> Method:
+    @functools.wraps(get)
+    def read_checkpoint(saver: Any, config: Any) -> Any:
+        if find_output() is None or (saved := saver.get_tuple(config)) is None:
+            return get(saver, config)
+        run_saver_calls(saver, _inspect_state(saver, saved.config, saved.metadata))
+        return saved.checkpoint
 
     return read_checkpoint
 
 
-def _watch_aget_tuple(aget_tuple: Method) -> Method:
-    @functools.wraps(aget_tuple)
-    async def read_checkpoint(saver: Any, *arguments: Any, **options: Any) -> Any:
-        with _enter_read() as is_direct:
-            saved = await aget_tuple(saver, *arguments, **options)
-            if is_direct and saved is not None and find_output() is not None:
-                await arun_saver_calls(saver, _inspect_state(saver, saved.config, saved.metadata))
-            return saved
+def _watch_aget(aget: Method) -> Method:
+    @functools.wraps(aget)
+    async def read_checkpoint(saver: Any, config: Any) -> Any:
+        if find_output() is None or (saved := await saver.aget_tuple(config)) is None:
+            return await aget(saver, config)
+        await arun_saver_calls(saver, _inspect_state(saver, saved.config, saved.metadata))
+        return saved.checkpoint
 
     return read_checkpoint
-
-
-def _watch_saver_class(saver_class: type[object]) -> None:
-    for name, wrap in (("get_tuple", _watch_get_tuple), ("aget_tuple", _watch_aget_tuple)):
-        if inspect.isfunction(method := vars(saver_class).get(name)):
-            setattr(saver_class, name, wrap(method))
-    for subclass in saver_class.__subclasses__():
-        _watch_saver_class(subclass)
-
-
-def watch_savers() -> None:
-    """Each checkpointer implements `get_tuple` itself, and `get` and `get_state` call it."""
-
-    def initialize_subclass(saver_class: Any, /, **options: Any) -> None:
-        super(BaseCheckpointSaver, saver_class).__init_subclass__(**options)
-        _watch_saver_class(saver_class)
-
-    _watch_saver_class(BaseCheckpointSaver)
-    BaseCheckpointSaver.__init_subclass__ = classmethod(initialize_subclass)  # type: ignore[assignment]
 
 
 STATE_WRAPPERS: list[tuple[object, str, Callable[[Method], Method]]] = [
+    (Pregel, "get_state", _watch_get_state),
+    (Pregel, "aget_state", _watch_aget_state),
     (Pregel, "get_state_history", _watch_history),
     (Pregel, "aget_state_history", _watch_async_history),
+    (BaseCheckpointSaver, "get", _watch_get),
+    (BaseCheckpointSaver, "aget", _watch_aget),
 ]
