@@ -51,6 +51,6 @@ Of the states that 0.4.0 saved and resumed exactly, all resume exactly: 197 in P
 - A count or an excerpt across a node's retry within one attempt. The loop's variables cannot be rolled back.
 - Records before an `interrupt`. The first activity has committed them, and the node's next run may write others.
 - The record for an interrupt that the activity itself answers, if the attempt fails within the resumed step. No save of LangGraph carries it until that step ends.
-- In TypeScript, a loop's context does not reach the caller of a generator at its first item, or after a skipped one. That record stays after a failure unless it contains the item's text.
+- In TypeScript, a loop's context does not reach a pipe, or the caller of a generator at its first item. The tokens that those write stay after a failure.
 - A subgraph's input message, which LangGraph omits only if a node of this run has read it. A resume that skips all those nodes emits it.
 - A retry that reads the state with the checkpointer's `get_tuple` or `list`, which each checkpointer implements itself, and does not call the graph.

@@ -7,7 +7,10 @@ Each model call, runnable and tool now has a savepoint, which covers a loop over
 its own task at a `break` from events, which the first version took for a timeout, and that a timeout in a loop's body looks like a `break` to the model. The loop's iterator now
 tells them apart. `test_langgraph_calls.py` and `langgraph-calls.test.js` show these.
 
-Further independent tests kept such tokens in TypeScript when a node read the model through a pipe, a reader, `.text` or its own generator. The call's savepoint now extends to the streams that derive
-from its own. A generator's caller inherits no context, so its record belongs to the call, or to a graph's item, if it contains the text of the chunk that the loop holds.
+An attempt at TypeScript's indirect readers and at repeated graphs (63bc5c80) was undone, because an independent model-run test lost records with it.
 
-In both languages, a graph that failed or timed out and was called again kept its first run unless the input was the same object. An equal input now counts, which costs one `repr` or `inspect` per outermost call.
+| Change | Loss |
+| --- | --- |
+| The call's savepoint extends to pipes, readers and `.text` | The call has one `isAwaited` for several readers, so after one reader's `break` a successful call counted as a lost race |
+| A record that contains the current chunk's text belongs to the call | A short token matches a parallel branch's record |
+| A graph's call with equal input is a retry | It may have another config, or continue a thread that has kept the first call's steps |

@@ -7,12 +7,12 @@ import gc
 import threading
 
 import pytest
-from langchain_core.messages import AIMessage, HumanMessage, ToolMessage
+from langchain_core.messages import AIMessage, ToolMessage
 from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.checkpoint.sqlite.aio import AsyncSqliteSaver
 from langgraph.config import get_stream_writer
-from langgraph.graph import END, START, MessagesState, StateGraph
+from langgraph.graph import END
 from langgraph.types import Command, interrupt
 from temporalio import activity
 from temporalio.exceptions import ApplicationError
@@ -468,36 +468,6 @@ async def test_each_node_gets_only_its_own_items_of_a_shared_subagent(failure_po
         await graph.ainvoke(get_input(graph), CONFIG)
 
     assert await run_attempts(run_graph) == ["draft: Dear Sam", "approved", "approve: sent"]
-
-
-@pytest.mark.parametrize("failure", ["error", "timeout"])
-@pytest.mark.parametrize("second_question", ["capital?", "city?"])
-async def test_call_with_an_equal_input_withdraws_the_failed_run(failure, second_question):
-    has_stalled = asyncio.Event()
-
-    async def answer(_state):
-        if not has_stalled.is_set():
-            has_stalled.set()
-            await (asyncio.Event().wait() if failure == "timeout" else asyncio.sleep(0))
-            raise ValueError
-        await write("Canberra")
-
-    async def plan(_state):
-        await write("Plan. ")
-
-    builder = StateGraph(MessagesState).add_sequence([plan, answer]).add_edge(START, "plan")
-    graph = builder.compile()
-
-    async def call_twice():
-        call = asyncio.create_task(graph.ainvoke({"messages": [HumanMessage("capital?")]}))
-        await has_stalled.wait()
-        if failure == "timeout":
-            call.cancel()
-        await asyncio.gather(call, return_exceptions=True)
-        await graph.ainvoke({"messages": [HumanMessage(second_question)]})
-
-    kept = [] if second_question == "capital?" else ["Plan. "]
-    assert await run_attempts(call_twice) == [*kept, "Plan. ", "Canberra"]
 
 
 async def test_skipped_node_does_not_move_the_earlier_records_of_its_subagent():

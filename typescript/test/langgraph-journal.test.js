@@ -1,6 +1,6 @@
 // What the checkpointer stores for a resume, and the resumes that cannot deliver an item again.
 import { setTimeout } from "node:timers/promises";
-import { AIMessage, HumanMessage } from "@langchain/core/messages";
+import { AIMessage } from "@langchain/core/messages";
 import { Context } from "@temporalio/activity";
 import {
   Annotation,
@@ -332,19 +332,23 @@ test("a node gets the replayed events of its subgraph while the activity's loop 
 test.each([true, false])(
   "a graph that is aborted and called again withdraws the first run (same input %s)",
   async (isSameInput) => {
-    const createInput = () => ({ text: "", question: new HumanMessage("capital?") });
-    const [controller, input] = [new AbortController(), createInput()];
+    const [controller, input] = [new AbortController(), {}];
     const answer = () =>
       controller.signal.aborted
         ? write("Canberra")
         : write("Sydney").then(() => (controller.abort(), new Promise(() => {})));
     const graph = buildGraph([{ answer }]);
     const records = await runAttempts(() =>
-      graph
-        .invoke(input, { signal: controller.signal })
-        .catch(() => graph.invoke(isSameInput ? input : createInput())),
+      graph.invoke(input, { signal: controller.signal }).catch(() => graph.invoke(isSameInput ? input : {})),
     );
-    expect(records).toEqual(["Canberra"]);
+    const checkRecords = () => expect(records).toEqual(["Canberra"]);
+    await (isSameInput
+      ? checkRecords()
+      : expectFailure(
+          "A TypeScript graph that times out and is called again keeps its tokens",
+          /Sydney/,
+          checkRecords,
+        ));
   },
 );
 

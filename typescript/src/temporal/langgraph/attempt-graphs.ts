@@ -3,14 +3,13 @@ import { serializeRecord } from "../../json.js";
 import type { Savepoint } from "../../savepoint.js";
 import { type ActivityOutput, createUsageFailure, type Framework } from "../activity-output.js";
 import { hashText } from "../stream-address.js";
-import { findLoopBody } from "./calls.js";
 import { CheckpointOwner } from "./checkpoint-owner.js";
 import { DeliveredItems } from "./delivered-items.js";
 import { createRecordEntry, type Entry, EntryIndex, listVisibleEmissions } from "./entries.js";
 import type { GraphRun } from "./graph-run.js";
 import type { CallbackHandler, Checkpointer } from "./internals.js";
 import type { ItemQueue } from "./item-queue.js";
-import { containsText } from "./item-text.js";
+import { haveCommonText } from "./item-text.js";
 import { Journal } from "./journal.js";
 import { ReplaySchedule } from "./replay-schedule.js";
 import { Emission, findScope, isInLoopBody } from "./scopes.js";
@@ -152,9 +151,9 @@ export class AttemptGraphs implements Framework {
     this.replay.runActions();
     if (scope === undefined) {
       this.deliveredItems.endBatch(() => serializeRecord(record));
+      return this.#findItemOfRecord(record, savepoint) ?? savepoint;
     }
-    savepoint = findLoopBody(record, savepoint) ?? this.#findItemOfRecord(record, savepoint) ?? savepoint;
-    if (scope?.run.findJournal() === undefined) {
+    if (scope.run.findJournal() === undefined) {
       return savepoint;
     }
     const emission = new Emission(
@@ -177,15 +176,14 @@ export class AttemptGraphs implements Framework {
 
   /** The caller of a generator around a loop does not inherit the loop's context, but writes the item's text. */
   #findItemOfRecord(record: unknown, savepoint: Savepoint | undefined): Emission | undefined {
-    const recordScope = findScope(savepoint);
     return this.queues
-      .map(({ scope, currentItem }) => (scope === recordScope ? currentItem : undefined))
+      .map(({ scope, currentItem }) => (scope === undefined ? currentItem : undefined))
       .find(
         (item) =>
           item?.hasWrites === false &&
           item !== savepoint &&
           item.isWithin(savepoint) &&
-          containsText(record, item.payload),
+          haveCommonText(record, item.payload),
       );
   }
 

@@ -4,14 +4,12 @@ import { type Entry, INTERRUPT_MODE, listVisibleEmissions, UnrestorableValue } f
 import type { Checkpointer, CheckpointTuple, PregelTask, Writes } from "./internals.js";
 import { hasResult, isControlFlow } from "./internals.js";
 import type { ItemQueue } from "./item-queue.js";
-import { describeValue } from "./item-text.js";
 import { type Journal, MARKER_CHANNEL } from "./journal.js";
 import { Emission, findScope, type Operation, Scope } from "./scopes.js";
 
 export interface GraphCall {
-  /** A new run with the nodes and the input of a failed one is its retry, as by `withRetry`. */
-  nodes: unknown;
-  input: unknown;
+  /** A new run with the values of a failed one is its retry, as by `withRetry`. */
+  values: unknown[];
   signal: AbortSignal | undefined;
   /** Absent for `invoke`, which needs only the final state. */
   queue: ItemQueue | undefined;
@@ -36,8 +34,6 @@ export class GraphRun {
   /** The tasks whose result must not be saved, because a canceled stream has thrown at one of its items. */
   readonly incompleteTaskIds = new Set<unknown>();
   readonly #call: GraphCall;
-  /** Taken before LangGraph gives ids to the input's messages. A try withdraws a subgraph. */
-  readonly #inputText: string | undefined;
   /** LangGraph does not announce the tasks of a step again if all have finished, so their results hold these. */
   readonly #startEntries = new Map<string, Entry[]>();
   /** For each skipped task, whether this activity's journal has its items. */
@@ -57,7 +53,6 @@ export class GraphRun {
     const savepoint = graphs.output.findSavepoint();
     this.#call = call;
     this.caller = findScope(savepoint);
-    this.#inputText = this.caller ? undefined : describeValue(call.input);
     this.depth = (this.caller?.run.depth ?? 0) + 1;
     this.scope = new Scope(this, savepoint);
     this.scope.isAwaited = true;
@@ -145,10 +140,7 @@ export class GraphRun {
   /** New input restores nothing, so the graph keeps only what this attempt shows. */
   acceptInput(): void {
     for (const run of this.graphs.runs) {
-      const hasEqualInput =
-        run.#call.input === this.#call.input ||
-        (run.#inputText !== undefined && run.#inputText === this.#inputText);
-      const isSameCall = run.#call.nodes === this.#call.nodes && hasEqualInput;
+      const isSameCall = run.#call.values.every((value, index) => value === this.#call.values[index]);
       if (isSameCall && run.threadId === this.threadId && run.scope.hasFailed) {
         this.graphs.output.rollBackSavepoint(run.scope);
       }

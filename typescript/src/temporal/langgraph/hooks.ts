@@ -11,7 +11,6 @@ import {
   invokeRunnable,
   invokeTool,
   iterateModel,
-  streamModelEvents,
   streamRunnable,
 } from "./calls.js";
 import { GraphRun } from "./graph-run.js";
@@ -159,7 +158,6 @@ function patchCore(directory: string, extension: string): Promise<void> {
       ["StructuredTool", "call", invokeTool],
       ["BaseChatModel", "generate", invokeModel],
       ["BaseChatModel", "_streamIterator", iterateModel],
-      ["BaseChatModel", "streamEvents", streamModelEvents],
       ["CallbackManagerForLLMRun", "handleLLMNewToken", dispatchToken],
       ["BaseLLM", "generate", invokeModel],
       ["BaseLLM", "_streamIterator", iterateModel],
@@ -319,8 +317,7 @@ async function startRun(
     .filter(({ name }) => name === "event_stream_tracer")
     .map((handler) => watchTracer(graphs, handler, events));
   const run = new GraphRun(graphs, {
-    nodes,
-    input,
+    values: [nodes, input],
     signal: config.signal,
     queue: items,
     eventQueues,

@@ -1,10 +1,3 @@
-import { inspect } from "node:util";
-
-/** Returns a text that equal values share. */
-export function describeValue(value: unknown): string {
-  return inspect(value, { depth: null, maxArrayLength: null, maxStringLength: null, customInspect: false });
-}
-
 /** Returns the strings that `values` have in each field. A message counts as its text. */
 export function listTextsByField(values: Iterable<unknown>): Map<string, string[]> {
   const textsByField = new Map<string, string[]>();
@@ -27,12 +20,11 @@ export function listTextsByField(values: Iterable<unknown>): Map<string, string[
   return textsByField;
 }
 
-/** Whether a string of `record` contains one of `payload`. */
-export function containsText(record: unknown, payload: unknown): boolean {
-  const [recordTexts, payloadTexts] = [record, payload].map((value) =>
+export function haveCommonText(left: unknown, right: unknown): boolean {
+  const [leftTexts, rightTexts] = [left, right].map((value) =>
     [...listTextsByField([value]).values()].flat(),
   );
-  return payloadTexts!.some((text) => text !== "" && recordTexts!.some((written) => written.includes(text)));
+  return leftTexts!.some((text) => text !== "" && rightTexts!.includes(text));
 }
 
 /** Ignores case, and the separators of a join. */

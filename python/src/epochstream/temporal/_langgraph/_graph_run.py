@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import functools
-import re
+import operator
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -18,8 +18,6 @@ from ._scopes import Emission, Scope, current_event_queue, find_scope, is_failur
 
 # The pending writes of a task without a result. Any other one makes a resume skip the task.
 CONTROL_CHANNELS = ("__error__", "__error_source_node__", "__interrupt__", "__resume__")
-# LangChain gives such an id to each new message.
-_GENERATED_ID_PATTERN = re.compile(r"lc_[0-9a-f-]{36}")
 
 
 class GraphRun:
@@ -28,15 +26,10 @@ class GraphRun:
     ) -> None:
         graphs.output.retain_records()
         self.graphs, self._output, self._index = graphs, graphs.output, graphs.index
-        self._graph, self._input = graph, graph_input
+        self._call = (graph, graph_input)
         savepoint = self._output.find_savepoint()
         self.caller = find_scope(savepoint)
         self.depth: int = self.caller.run.depth + 1 if self.caller else 1
-        self._input_text: str | None = None
-        """Taken before LangGraph gives ids to the input's messages. A try withdraws a subgraph."""
-        if self.caller is None:
-            with contextlib.suppress(Exception):
-                self._input_text = _GENERATED_ID_PATTERN.sub("", repr(graph_input))
         self.scope = self._create_scope(savepoint)
         self.queue = ItemQueue(graphs, ITEMS) if has_loop else None
         outer_queues = self.caller.run.queues if self.caller else ()
@@ -110,24 +103,18 @@ class GraphRun:
             return []
         return self.graphs.list_manifest_entries(self._manifest_id)
 
-    def _is_retry_of(self, run: "GraphRun") -> bool:
-        """A new run with the input of a failed or timed-out one is its retry, as by `with_retry`."""
-        has_equal_input = run._input is self._input or (
-            run._input_text is not None and run._input_text == self._input_text
-        )
-        return (
-            run is not self
-            and run._graph is self._graph
-            and has_equal_input
-            and run.address[0] == self.address[0]
-            and (is_failure(run.scope.error) or run.scope.is_canceled())
-        )
-
     def accept_input(self) -> None:
         """New input restores nothing, so the graph keeps only what this attempt shows."""
         with self._output.lock:
-            for run in filter(self._is_retry_of, self.graphs.runs):
-                self._roll_back(run.scope)
+            # A new run with the input of a failed one is its retry, as by `with_retry`.
+            for run in self.graphs.runs:
+                is_same_call = all(map(operator.is_, run._call, self._call))
+                if (
+                    is_same_call
+                    and run.address[0] == self.address[0]
+                    and is_failure(run.scope.error)
+                ):
+                    self._roll_back(run.scope)
             entries = self._list_checkpoint_entries() if self.caller is None else []
             if self._previous_run is not None:
                 entries += self._previous_run.scope.list_entries()
