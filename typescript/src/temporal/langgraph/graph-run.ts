@@ -156,6 +156,15 @@ export class GraphRun {
 
   /** Replays the checkpoint's output. Returns the scope for the values that LangGraph emits. */
   resumeGraph(isAtInput: boolean, hasUpdate: boolean): Scope {
+    // This precedes the replay, which would otherwise count the output of those tries as shown.
+    if (this.#previousRun !== undefined) {
+      this.#previousRun.#isResumed = true;
+      for (const lastTry of this.#previousRun.tries.values()) {
+        if (!lastTry.hasEnded) {
+          this.graphs.output.rollBackSavepoint(lastTry);
+        }
+      }
+    }
     const replayed = this.#replayEntries(this.#listCheckpointEntries(), this.scope, "replay");
     this.#stepStartIndex = this.scope.emissions.length;
     const scope = new Scope(this, this.scope);
@@ -173,12 +182,6 @@ export class GraphRun {
   /** Runs once a resumed graph has skipped the finished tasks of its first step. */
   withdrawDiscardedOutput(): void {
     if (this.#previousRun !== undefined) {
-      this.#previousRun.#isResumed = true;
-      for (const lastTry of this.#previousRun.tries.values()) {
-        if (!lastTry.hasEnded) {
-          this.graphs.output.rollBackSavepoint(lastTry);
-        }
-      }
       const keptEmissions = new Set(this.scope.emissions);
       for (const emission of this.#previousRun.scope.emissions) {
         if (emission.entry === undefined || keptEmissions.has(emission)) {
