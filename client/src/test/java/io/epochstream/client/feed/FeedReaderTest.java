@@ -17,6 +17,7 @@ import io.epochstream.protocol.SequencedFeedEntry;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.simulation.Scheduler;
 import io.epochstream.testsupport.simulation.SimulatedProcess;
 import java.time.Duration;
@@ -120,6 +121,16 @@ class FeedReaderTest {
     assertThat(requireNonNull(readPage(request)).items())
         .extracting(item -> item.entry().stream())
         .containsExactly("1", "1", "1");
+  }
+
+  @Test
+  void firstPageHasTheEntriesOfAvailableShards() throws Exception {
+    isUnavailable = shard -> shard == 1;
+
+    FeedPage page = readPage(FeedRequest.ofPrefix(""));
+
+    KnownIssues.expectFailure(
+        "A new feed cursor waits for every shard", "null", () -> assertThat(page).isNotNull());
   }
 
   @Test
