@@ -12,7 +12,7 @@ The controller's leader already names each rebuilt shard in the heads of those t
 That is `ClusterMap.isReplaced` on the same committed record, which reaches the node through the store instead of a peer. So the rule adds no state to the rebuild: it seals exactly the replicas that the first contact would seal.
 The start hash is needed because a head without a base gets every successor above its start, which a running child of a split can have.
 
-A leader reads its head before each upload, so the writes that are acknowledged in vain end about 5 s after the first one. Its own write can replace the named head, and the next pass of the collector then repeats it, within 10 minutes.
+A leader reads its head before each upload, so the writes that are acknowledged in vain end about 5 s after the first one. Its own write can replace the named head, so the collector repeats its pass every 4 to 8 s until the name stays.
 
 **Test.** `ContinuousBackupTest.majorityThatARebuildHasReplacedStopsWithoutAContact`.
 

@@ -2,7 +2,9 @@ package io.epochstream.controller.rebuild;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterMap;
@@ -15,6 +17,7 @@ import io.epochstream.controller.network.NodeSurvey;
 import io.epochstream.controller.rebuild.RebuildReport.State;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.replication.group.LogPosition;
 import java.util.ArrayList;
@@ -28,6 +31,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -129,7 +133,7 @@ public final class RebuildRound {
     } else if (!request.acceptsDataLoss()) {
       prepareShards(survey, ranges, NodeSurvey.Action.PREVIEW);
     } else if (survey.hasControllerFailed()) {
-      rebuildController(survey);
+      findHighestBackupId(survey, highestBackupId -> rebuildController(survey, highestBackupId));
     } else if (survey.hasLeader(map.getControllerId())) {
       prepareShards(survey, ranges, NodeSurvey.Action.SEAL);
     } else {
@@ -198,22 +202,48 @@ public final class RebuildRound {
   /**
    * No log can order two such rebuilds, so each node that could start one has its own block of ids.
    */
-  private int selectControllerId() {
+  private int selectControllerId(int highestBackupId) {
     int highestId =
-        map.getNodes().stream().mapToInt(NodeRecord::id).reduce(map.getHighestGroupId(), Math::max);
+        map.getNodes().stream()
+            .mapToInt(NodeRecord::id)
+            .reduce(Math.max(map.getHighestGroupId(), highestBackupId), Math::max);
     int nodeIndex = Iterables.indexOf(map.getNodes(), node -> node.id() == context.nodeId());
     return Math.multiplyExact(highestId / ID_BLOCK_SIZE + 2 + nodeIndex, ID_BLOCK_SIZE);
+  }
+
+  /**
+   * Passes the highest shard id in the backup, or 0, to {@code next}, or else ends the round. A
+   * restore prefers higher ids, and a sealed replica may have been replaced by a rebuild that only
+   * the backup shows.
+   */
+  private void findHighestBackupId(ClusterSurvey survey, IntConsumer next) {
+    if (request.ignoresBackup()
+        || survey.listReplicas().stream()
+            .noneMatch(host -> host.replica().condition() == NodeSurvey.Condition.SEALED)) {
+      next.accept(0);
+      return;
+    }
+    BackupSourceFinder.Result found =
+        backupSources.pollSources(
+            ImmutableRangeSet.of(Range.closedOpen(0L, StreamHash.END)), source -> false);
+    if (found == null) {
+      reportProgress("reading the backup");
+    } else if (found.failure() != null) {
+      refuseUnreadableBackup(found.failure());
+    } else {
+      next.accept(found.sources().stream().mapToInt(BackupSource::groupId).reduce(0, Math::max));
+    }
   }
 
   /**
    * The group starts only once all surveyed nodes have stored its id, so that every later id is
    * higher.
    */
-  private void rebuildController(ClusterSurvey survey) {
+  private void rebuildController(ClusterSurvey survey, int highestBackupId) {
     Replacement replacement = planController(survey);
     Rebuild rebuild =
         createRebuild(survey, List.of(map.getControllerId()), List.of(replacement))
-            .withFirstId(selectControllerId());
+            .withFirstId(selectControllerId(highestBackupId));
     sendToNodes(
         listSurveyedNodes().stream().filter(node -> survey.nodes.containsKey(node.id())).toList(),
         node -> new ControlMessage.StoreRebuild(rebuild),

@@ -291,12 +291,19 @@ public final class BackupUploader {
     context.submit(
         () -> {
           context.store().objects.deleteAbandonedWrites(context.settings().getErasureStep());
-          successors.recordSuccessors();
+          boolean wroteHead = successors.recordSuccessors();
           new BackupCollector(context.store(), context.getShardExecutor())
               .deleteExpiredObjects(horizonMs, rotation);
-          return true;
+          return wroteHead;
         },
-        unused -> {
+        wroteHead -> {
+          if (wroteHead) {
+            // A replaced leader's running upload can overwrite that head. The random delay keeps
+            // the next pass from meeting the same phase of its upload cycle.
+            long intervalNanos = context.settings().uploadInterval().toNanos();
+            collectionDueNanos =
+                control.loop().nanoTime() + intervalNanos + Math.floorMod(rotation, intervalNanos);
+          }
           collecting = false;
           recordedRebuildCount = rebuildCount;
         },

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param previousIndex the last index that was uploaded before, or 0. If it is below {@code
  *     firstIndex - 1}, the uploader no longer had the entries between, which is a <em>gap</em>
- * @param timeMs the wall clock time at which its last entry was the last committed one, or 0
+ * @param timeMs a wall clock time before which no later entry is dated, or 0
  * @param childId the shard that the last entry splits off at {@code splitHash}, or 0
  */
 public record LogObject(

@@ -275,7 +275,8 @@ final class LogUploader {
     private final ShardHead previous;
     private final Runnable callback;
     private final long startNanos = context.loop().nanoTime();
-    private final long timeMs = shard.isLeader() ? log.getMajorityWallClockMs() : 0;
+    private final long timeMs =
+        shard.isLeader() ? shard.getCommittedUntilMs(log.getMajorityWallClockMs()) : 0;
     private final long commitIndex = log.getCommitIndex();
     private final List<byte[]> payloads = new ArrayList<>();
     private long previousIndex;

@@ -30,21 +30,23 @@ final class SuccessorRecorder {
             .toList();
   }
 
-  /** Blocks. */
-  void recordSuccessors() {
+  /** Returns whether it wrote a head. Blocks. */
+  boolean recordSuccessors() {
     if (rebuiltShards.isEmpty()) {
-      return;
+      return false;
     }
+    boolean wroteHead = false;
     store.claimStore();
     for (int shardId : store.listShardIds()) {
       ShardHead head = currentShardIds.contains(shardId) ? null : store.findIntactHead(shardId);
       if (head != null) {
-        updateHead(head);
+        wroteHead |= updateHead(head);
       }
     }
+    return wroteHead;
   }
 
-  private void updateHead(ShardHead head) {
+  private boolean updateHead(ShardHead head) {
     long maxEndHash = head.base() == null ? StreamHash.END : head.base().endHash();
     List<Successor> added =
         rebuiltShards.stream()
@@ -59,5 +61,6 @@ final class SuccessorRecorder {
       store.writeHead(
           head.withSuccessors(Stream.concat(head.successors().stream(), added.stream()).toList()));
     }
+    return !added.isEmpty();
   }
 }

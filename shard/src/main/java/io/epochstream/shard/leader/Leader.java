@@ -214,6 +214,10 @@ public final class Leader {
     return machine != null;
   }
 
+  public boolean hasUnappliedEntries() {
+    return proposer.hasUnappliedEntries();
+  }
+
   public void discardProposals(int count) {
     proposer.discardProposals(count);
   }

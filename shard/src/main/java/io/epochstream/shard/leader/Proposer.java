@@ -198,6 +198,10 @@ final class Proposer {
     queueFlush();
   }
 
+  boolean hasUnappliedEntries() {
+    return appliedCount < openedCount;
+  }
+
   /** Ends the open entry, so that the next operation starts a new one. */
   void sealOpenEntry() {
     if (openEntry != null) {

@@ -28,6 +28,7 @@ import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.fakes.MemoryObjectStore;
 import io.epochstream.storage.object.ObjectStore;
+import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -121,6 +123,26 @@ class ContinuousBackupTest {
         (name, count) ->
             assertThat((long) ledger.readStream(name).records().size())
                 .isBetween(count, count + 1));
+  }
+
+  @Test
+  void restoreToATimeHasTheEntriesThatWereUncommittedThen() {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(Duration.ofSeconds(5));
+    SimulatedNode leader = ClusterFixture.getVoter(cluster, 1, 0);
+    Map<Long, Long> appendTimesByIndex = new TreeMap<>();
+    for (int i = 0; i < 40_000; i++) {
+      long lastIndex = leader.findStatus(1).orElseThrow().lastIndex();
+      appendTimesByIndex.putIfAbsent(lastIndex, cluster.getWallClockMs());
+      cluster.runFor(Duration.ofMillis(1));
+    }
+    ledger.stop();
+    cluster.runFor(MAX_LOSS);
+
+    appendTimesByIndex.forEach(
+        (index, timeMs) ->
+            assertThat(planRestore(timeMs + 1).sources().get(0).last().index())
+                .isGreaterThanOrEqualTo(index));
   }
 
   @Test
@@ -427,6 +449,76 @@ class ContinuousBackupTest {
     assertThat(hiddenNodes)
         .allMatch(node -> node.findStatus(1).orElseThrow().role() == GroupStatus.Role.SEALED);
     assertThat(listProblems(getStore())).isEmpty();
+  }
+
+  /** The write of an earlier head stands for a replaced leader's upload that had read it. */
+  @Test
+  void overwrittenSuccessorsAreRecordedAgainWithinSeconds() {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    ledger.stop();
+    cluster.runFor(MAX_LOSS);
+    String key = listKeys("/heads/1").get(0);
+    byte[] earlierHead = getStore().getObject(key);
+    ClusterFixture.rebuildCluster(cluster, eraseAllReplicas());
+
+    for (int i = 0; i < 3; i++) {
+      for (int second = 0;
+          second < 10 && Arrays.equals(getStore().getObject(key), earlierHead);
+          second++) {
+        cluster.runFor(Duration.ofSeconds(1));
+      }
+      assertThat(getStore().getObject(key)).isNotEqualTo(earlierHead);
+      getStore().putObject(key, earlierHead);
+    }
+  }
+
+  /** The third node's rebuild is lost with its nodes, so only the backup shows it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreHasTheCommitsAfterASecondRebuildByReturnedNodes(boolean majorityReturns)
+      throws Exception {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    ledger.stop();
+    cluster.runFor(MAX_LOSS);
+    List<SimulatedNode> returningNodes = List.of(cluster.getNode(1), cluster.getNode(2));
+    SimulatedNode third = cluster.getNode(3);
+    returningNodes.forEach(SimulatedNode::kill);
+    cluster.addNode("machine4");
+    cluster.runFor(Duration.ofSeconds(15));
+    ClusterFixture.rebuildCluster(cluster, third, 1, 2);
+    new ScriptedClient(cluster).createStream("interim", Expiry.UNSET);
+    cluster.runFor(MAX_LOSS);
+    cluster.nodes.stream()
+        .filter(node -> !returningNodes.contains(node))
+        .forEach(SimulatedNode::kill);
+    returningNodes.get(0).start();
+    if (majorityReturns) {
+      returningNodes.get(1).start();
+    } else {
+      cluster.addNode("machine5");
+    }
+    cluster.runFor(Duration.ofSeconds(30));
+
+    Integer[] lostIds = majorityReturns ? new Integer[] {3} : new Integer[] {2, 3};
+    ClusterFixture.rebuildCluster(cluster, returningNodes.get(0), lostIds);
+    ScriptedClient client = new ScriptedClient(cluster);
+    Response interim = client.sendRequest(new Query.Describe("interim"));
+    client.createStream("last", Expiry.UNSET);
+    cluster.runFor(MAX_LOSS);
+    restoreCluster(Long.MAX_VALUE);
+
+    assertThat(client.sendRequest(new Query.Describe("last")))
+        .isInstanceOf(Response.Described.class);
+    KnownIssues.Assertion hasInterim =
+        () -> assertThat(interim).isInstanceOf(Response.Described.class);
+    if (majorityReturns) {
+      KnownIssues.expectFailure(
+          "A rebuild by a replaced majority drops the writes since its replacement",
+          "STREAM_NOT_FOUND",
+          hasInterim);
+    } else {
+      hasInterim.check();
+    }
   }
 
   @Test
