@@ -1,11 +1,13 @@
-# A salvage skipped a log segment whose first sector and last block were damaged
+# A salvage misjudges a log segment without its first sector
 
-A model-written test of the salvage showed it: six intact blocks of eight were lost.
+Open. A model-written test of the salvage lost six intact blocks of eight, because the last block was damaged too.
+An independent model-run test then had a salvage apply another cluster's segment.
 
-**Cause.** Without the first sector, only an intact last block could supply the segment's salt.
+**Cause.** Only the first sector names the owner. Without it, `Segment.recoverFromEnd` takes the salt from an intact block that ends at `wal.end`.
+Blocks are padded, so a foreign log of small writes has one there too.
 
-**Fix.** `Segment.recoverFromIntactBlocks` takes it from the other blocks, if they all agree, and the last block's header or its copy confirms it.
+**Tried.** Taking the salt from the other intact blocks, if the last block's header confirms it. That admitted more foreign segments, and is undone.
 
-**Limit.** Without either, nothing distinguishes the file from another log's, so it is still skipped.
+**Left to try.** Store the salt in `wal.end`, which is a new format.
 
-**Test.** `LogDamageTest.zeroedFirstSectorAndDamagedLastBlockCostTheSalvageTwoBlocks`.
+**Tests.** Expected failures in `LogDamageTest`: `zeroedFirstSectorAndDamagedLastBlockCostTheSalvageTwoBlocks` and `foreignSegmentWithoutItsFirstSectorIsSkipped`.

@@ -147,9 +147,6 @@ public final class ScannedLog implements Closeable {
       segment = Segment.recoverFromEnd(fileName, file, owner, knownPosition);
     }
     if (segment == null) {
-      segment = Segment.recoverFromIntactBlocks(fileName, file, owner, knownPosition, copies);
-    }
-    if (segment == null) {
       gapCount++;
       return;
     }

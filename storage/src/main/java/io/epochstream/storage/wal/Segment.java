@@ -9,10 +9,8 @@ import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.StorageOwner;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -175,53 +173,6 @@ final class Segment {
       }
     }
     return null;
-  }
-
-  /**
-   * Like {@link #recoverFromEnd}, if the block that ends at {@code endPosition} is damaged too. All
-   * intact blocks must have one salt, so that no payload can imitate them. That block's header, or
-   * one of {@code copies}, must have it too, which a foreign file would not achieve.
-   */
-  static @Nullable Segment recoverFromIntactBlocks(
-      String fileName,
-      DiskFile file,
-      StorageOwner owner,
-      long endPosition,
-      List<BlockCopy> copies) {
-    long basePosition = parseBasePosition(fileName);
-    long endOffset = Math.min(endPosition - basePosition, file.getSize());
-    if (readChecksummed(file, HEADER_BYTES, BLOCK_HEADER_BYTES, endOffset) != null) {
-      return null;
-    }
-    Segment found = null;
-    Set<Long> lastHeaderSalts = new HashSet<>();
-    long offset = Disk.MIN_BLOCK_BYTES;
-    while (offset < endOffset) {
-      ByteBuffer header = readChecksummed(file, offset, BLOCK_HEADER_BYTES, endOffset);
-      StoredBlock block = null;
-      if (header != null) {
-        Segment segment = new Segment(basePosition, header.getLong(), owner.stamp(), null);
-        segment.cachedFile = file;
-        int recordBytes = header.getInt();
-        int paddingBytes = header.getInt();
-        if (basePosition + offset + BLOCK_HEADER_BYTES + recordBytes + paddingBytes
-            == endPosition) {
-          lastHeaderSalts.add(segment.salt);
-        }
-        block = recordBytes < 0 || paddingBytes < 0 ? null : segment.readBlock(offset, endOffset);
-        if (block != null && found != null && found.salt != segment.salt) {
-          return null;
-        }
-        found = block == null ? found : segment;
-      }
-      offset = Disk.alignUp(block == null ? offset + 1 : block.endOffset(), Disk.MIN_BLOCK_BYTES);
-    }
-    Segment candidate = found;
-    return candidate != null
-            && (lastHeaderSalts.contains(candidate.salt)
-                || copies.stream().anyMatch(copy -> copy.belongsTo(candidate)))
-        ? candidate
-        : null;
   }
 
   static long parseBasePosition(String fileName) {
