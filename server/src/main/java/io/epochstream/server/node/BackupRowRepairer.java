@@ -15,11 +15,9 @@ import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Scrubber;
 import io.epochstream.storage.Scrubber.DamagedRow;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,8 +44,7 @@ final class BackupRowRepairer {
   private final BackupSourceFinder sourceFinder;
   private final BackupRestorer restorer;
 
-  /** The keys of the rows that the backup cannot supply. */
-  private final Set<ByteBuffer> lostKeys = new HashSet<>();
+  private final RepairFailures failures;
 
   private long repairedRowCount;
   private boolean running;
@@ -56,6 +53,7 @@ final class BackupRowRepairer {
       ControlContext context, NodeEnvironment environment, Scrubber scrubber, NodeBackup backup) {
     this.context = context;
     this.scrubber = scrubber;
+    failures = new RepairFailures(context.loop()::nanoTime);
     store = environment.store();
     executor = environment.bulkReadExecutor();
     sourceFinder = backup.repairSourceFinder;
@@ -67,8 +65,11 @@ final class BackupRowRepairer {
   }
 
   boolean mayHaveRow(DamagedRow row) {
-    return !sourceFinder.equals(BackupSourceFinder.NONE)
-        && !lostKeys.contains(ByteBuffer.wrap(row.key()));
+    return !sourceFinder.equals(BackupSourceFinder.NONE) && failures.isRepairDue(row);
+  }
+
+  boolean isDeferred(DamagedRow row) {
+    return failures.isDeferred(row);
   }
 
   /** Does nothing during another repair. {@code shard} was read after {@code rows} were listed. */
@@ -85,7 +86,8 @@ final class BackupRowRepairer {
           if (hasSpace) {
             repair.pollSource();
           } else {
-            repair.abandonRows("the disk has no space for a copy of the shard");
+            repair.abandonRows(
+                "the disk has no space for a copy of the shard", failures::deferRepair);
           }
         });
   }
@@ -128,14 +130,16 @@ final class BackupRowRepairer {
       if (source == null && !isTimedOut()) {
         context.loop().schedule(POLL_NANOS, this::pollSource);
       } else if (source == null) {
-        abandonRows("it does not reach index " + minIndex);
+        abandonRows("it does not reach index " + minIndex, failures::deferRepair);
       } else if (source
           .history()
           .contradicts(context.replication().getLogs().getCommitHistory(route.id()))) {
-        abandonRows("it has another history");
+        abandonRows("it has another history", failures::markLost);
       } else {
         restorer.restoreTemporarily(
-            source, this::repairRows, () -> abandonRows("its restore has failed"));
+            source,
+            this::repairRows,
+            () -> abandonRows("its restore has failed", failures::deferRepair));
       }
     }
 
@@ -160,7 +164,7 @@ final class BackupRowRepairer {
                 case SUFFIX -> remainingRows.add(rows.get(index));
                 // The replica deletes the row once it has applied the same entries.
                 case ABSENT -> {}
-                default -> lostKeys.add(ByteBuffer.wrap(rows.get(index).key()));
+                default -> failures.markLost(rows.get(index).key());
               }
             }
             if (remainingRows.isEmpty() || isTimedOut()) {
@@ -194,12 +198,12 @@ final class BackupRowRepairer {
       return reply.status();
     }
 
-    void abandonRows(String reason) {
+    void abandonRows(String reason, Consumer<byte[]> failureRecorder) {
       running = false;
       ShardDescriptor shard = context.map().findShard(route.id());
       if (shard != null && shard.endHash() == route.endHash()) {
         LOG.error("Shard {} cannot repair its rows from the backup: {}", route.id(), reason);
-        remainingRows.forEach(row -> lostKeys.add(ByteBuffer.wrap(row.key())));
+        remainingRows.forEach(row -> failureRecorder.accept(row.key()));
       }
     }
   }

@@ -6,13 +6,13 @@ import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.server.salvage.Salvage;
 import io.epochstream.server.salvage.SalvageRunner;
 import io.epochstream.shard.store.RowRepair;
+import io.epochstream.shard.store.ShardRow;
+import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Scrubber;
 import io.epochstream.storage.Scrubber.DamagedRow;
 import io.epochstream.storage.wal.WriteAheadLog;
-import java.nio.ByteBuffer;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,8 +30,7 @@ final class LogRowRepairer {
   private final Scrubber scrubber;
   private final SalvageRunner salvages;
 
-  /** The keys of the rows that the log cannot supply. */
-  private final Set<ByteBuffer> lostKeys = new HashSet<>();
+  private final RepairFailures failures;
 
   private long repairedRowCount;
   private boolean running;
@@ -45,6 +44,7 @@ final class LogRowRepairer {
     this.environment = environment;
     this.scrubber = scrubber;
     this.salvages = salvages;
+    failures = new RepairFailures(context.loop()::nanoTime);
   }
 
   long getRepairedRowCount() {
@@ -52,7 +52,11 @@ final class LogRowRepairer {
   }
 
   boolean mayHaveRow(DamagedRow row) {
-    return !lostKeys.contains(ByteBuffer.wrap(row.key()));
+    return failures.isRepairDue(row);
+  }
+
+  boolean isDeferred(DamagedRow row) {
+    return failures.isDeferred(row);
   }
 
   /** Does nothing during another repair. */
@@ -87,39 +91,59 @@ final class LogRowRepairer {
       context.loop().schedule(POLL_NANOS, () -> pollReplay(route, keys));
       return;
     }
+    if (salvages.hasLogReplayFailed()) {
+      salvages.closeLogReplay();
+      keys.forEach(failures::deferRepair);
+      running = false;
+      return;
+    }
     Runnable release = salvages.retainRows();
     environment
         .bulkReadExecutor()
         .submit(
-            () ->
-                keys.stream()
-                    .filter(key -> replayed.stream().noneMatch(rows -> repairRow(rows, key)))
-                    .toList(),
-            remainingKeys -> {
+            () -> keys.stream().map(key -> repairRow(route, replayed, key)).toList(),
+            statuses -> {
               release.run();
               salvages.closeLogReplay();
-              repairedRowCount += keys.size() - remainingKeys.size();
-              finishRepair(route, remainingKeys);
+              List<byte[]> lostKeys = new ArrayList<>();
+              for (int index = 0; index < keys.size(); index++) {
+                switch (statuses.get(index)) {
+                  case COMPLETE -> repairedRowCount++;
+                  case SUFFIX -> failures.deferRepair(keys.get(index));
+                  default -> lostKeys.add(keys.get(index));
+                }
+              }
+              finishRepair(route, lostKeys);
             });
   }
 
-  /** Returns whether {@code replayed} has all records of the row {@code key}. Blocks. */
-  private boolean repairRow(Salvage.Rows replayed, byte[] key) {
-    RowRepair.Reply reply =
-        RowRepair.assembleRow(
-            environment.store(), key, replayed.store(), replayed.route(), /* minIndex= */ 0);
-    if (reply.status() != RowRepair.Status.COMPLETE) {
-      return false;
+  /**
+   * Returns {@code COMPLETE} for a replaced row, and {@code SUFFIX} while the store lacks the trim
+   * that explains the missing records. Blocks.
+   */
+  private RowRepair.Status repairRow(ShardRoute route, List<Salvage.Rows> replayed, byte[] key) {
+    KeyValueStore store = environment.store();
+    RowRepair.Status status = RowRepair.Status.ABSENT;
+    for (Salvage.Rows rows : replayed) {
+      RowRepair.Reply reply =
+          RowRepair.assembleRow(store, key, rows.store(), rows.route(), /* minIndex= */ 0);
+      boolean isSuffix = reply.status() == RowRepair.Status.SUFFIX;
+      ShardRow shard = ShardRow.read(store, route);
+      if (RowRepair.hasRetainedRecords(store, key, reply)
+          || (isSuffix && shard != null && shard.appliedIndex() >= reply.storedIndex())) {
+        var unused = scrubber.replaceRow(key, reply.value());
+        return RowRepair.Status.COMPLETE;
+      }
+      status = isSuffix ? RowRepair.Status.SUFFIX : status;
     }
-    var unused = scrubber.replaceRow(key, reply.value());
-    return true;
+    return status;
   }
 
   private void finishRepair(ShardRoute route, List<byte[]> remainingKeys) {
     running = false;
-    remainingKeys.forEach(key -> lostKeys.add(ByteBuffer.wrap(key)));
+    remainingKeys.forEach(failures::markLost);
     if (remainingKeys.isEmpty()) {
-      LOG.info("Shard {} has repaired damaged rows from its log", route.id());
+      LOG.info("Shard {} has finished a repair from its log", route.id());
     } else {
       LOG.error(
           "Shard {} has {} damaged rows that no replica, backup or log has. Reads of their streams fail until those are trimmed or deleted",

@@ -21,6 +21,7 @@ import io.epochstream.storage.DamagedBlockException;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Scrubber;
 import io.epochstream.storage.Scrubber.DamagedRow;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,6 +52,9 @@ final class RowRepairer {
   /** A peer may have to read a whole stream to find an attempt. */
   private static final long REQUEST_TIMEOUT_NANOS = 10_000_000_000L;
 
+  /** How long a blocked copy waits for a peer outside this node's term. Exceeds an election. */
+  private static final long STALE_PEER_TIMEOUT_NANOS = 10_000_000_000L;
+
   private final ControlContext context;
   private final LocalReplicas replicas;
   private final KeyValueStore store;
@@ -73,6 +77,9 @@ final class RowRepairer {
 
   /** The sealed replicas whose intact rows no other node needs any longer. */
   private final Set<Integer> releasedGroupIds = new HashSet<>();
+
+  /** By the key of a row that blocks a copy, the time since which only stale peers may get it. */
+  private final Map<ByteBuffer, Long> staleSinceNanos = new HashMap<>();
 
   private final List<Runnable> sweepListeners = new ArrayList<>();
 
@@ -138,6 +145,7 @@ final class RowRepairer {
     }
     if (scrubber.getDamagedRowCount() == 0) {
       pauseNanos = MIN_PAUSE_NANOS;
+      staleSinceNanos.clear();
       if (!sweepListeners.isEmpty()) {
         runListeners(sweepListeners.size());
       }
@@ -268,8 +276,8 @@ final class RowRepairer {
   /**
    * A request to one member.
    *
-   * @param comparesHistory whether the member may be outside Raft, or behind. Only a complete row
-   *     then counts
+   * @param comparesHistory whether the member may be outside Raft, or behind. A row then counts
+   *     only with all records that this node retains
    */
   private record PeerQuery(int peerId, boolean comparesHistory) {}
 
@@ -282,6 +290,9 @@ final class RowRepairer {
 
     /** Whether a peer that was asked may have the row's records later. */
     private boolean mayBeRepairable;
+
+    /** Whether a peer was outside this node's term. */
+    private boolean hasStalePeer;
 
     Repair(DamagedRow row, GroupStatus status, Runnable callback) {
       this.row = row;
@@ -298,10 +309,23 @@ final class RowRepairer {
         askPeer(query, List.of());
         return;
       }
-      if (!mayBeRepairable) {
+      if (mayBeRepairable) {
+        staleSinceNanos.remove(ByteBuffer.wrap(row.key()));
+      } else if (!hasStalePeer || hasStalePeerTimedOut()) {
         handleUnreplicatedRow();
       }
       callback.run();
+    }
+
+    /** A stale peer may itself wait for the copy that the row blocks. */
+    private boolean hasStalePeerTimedOut() {
+      if (!row.blocksCopy()) {
+        return false;
+      }
+      long nowNanos = context.loop().nanoTime();
+      long sinceNanos =
+          staleSinceNanos.computeIfAbsent(ByteBuffer.wrap(row.key()), unused -> nowNanos);
+      return nowNanos - sinceNanos >= STALE_PEER_TIMEOUT_NANOS;
     }
 
     private void handleUnreplicatedRow() {
@@ -315,7 +339,7 @@ final class RowRepairer {
         loggedRows.put(status.shardId(), row);
       } else if (row.blocksCopy()) {
         stopCause = row.cause();
-      } else {
+      } else if (!backupRepairer.isDeferred(row) && !logRepairer.isDeferred(row)) {
         scrubber.markRowLost(row.key());
       }
     }
@@ -383,6 +407,16 @@ final class RowRepairer {
         replaceRow(query.peerId(), reply);
       } else if (reply.status() == RowRepair.Status.SUFFIX && !query.comparesHistory()) {
         replaceAfterWrite(query.peerId(), reply);
+      } else if (reply.status() == RowRepair.Status.SUFFIX) {
+        executor.submit(
+            () -> RowRepair.hasRetainedRecords(store, row.key(), reply),
+            hasRecords -> {
+              if (hasRecords) {
+                replaceRow(query.peerId(), reply);
+              } else {
+                askNextPeer();
+              }
+            });
       } else {
         askNextPeer();
       }
@@ -391,7 +425,7 @@ final class RowRepairer {
     /** A member that awaits a snapshot from this node never catches up before the repair. */
     private void retryWithHistory(PeerQuery query) {
       if (!query.comparesHistory()) {
-        mayBeRepairable = true;
+        hasStalePeer = true;
         queries.add(new PeerQuery(query.peerId(), /* comparesHistory= */ true));
       }
     }

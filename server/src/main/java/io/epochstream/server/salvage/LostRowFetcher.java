@@ -11,7 +11,6 @@ import io.epochstream.storage.Table;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -106,20 +105,27 @@ final class LostRowFetcher {
         MetadataCodec.decodeValue(repaired.encodedReply(), RowRepair.Reply.class);
     if (reply.status() == RowRepair.Status.NEEDS_CHUNK_ENDS && attemptNumbers.isEmpty()) {
       requestRow(key, reply.attemptNumbers());
-    } else if (reply.status() == RowRepair.Status.COMPLETE) {
-      keys.remove();
-      workspace
-          .writeExecutor()
-          .submit(
-              Executors.callable(() -> replaceRow(key, reply.value()), true),
-              unused -> fetchNextRow());
-    } else {
-      fetchNextRow();
+      return;
     }
+    workspace
+        .writeExecutor()
+        .submit(
+            () -> replaceRow(key, reply),
+            isReplaced -> {
+              if (isReplaced) {
+                keys.remove();
+              }
+              fetchNextRow();
+            });
   }
 
-  private void replaceRow(byte[] key, byte[] value) {
+  /** Returns false if {@code reply} lacks records of the row {@code key}. Blocks. */
+  private boolean replaceRow(byte[] key, RowRepair.Reply reply) {
+    if (!RowRepair.hasRetainedRecords(workspace.store(), key, reply)) {
+      return false;
+    }
     workspace.store().write(List.of(new Mutation.Delete(Table.CHUNKS, key)));
-    workspace.store().write(List.of(new Mutation.Put(Table.CHUNKS, key, value)));
+    workspace.store().write(List.of(new Mutation.Put(Table.CHUNKS, key, reply.value())));
+    return true;
   }
 }

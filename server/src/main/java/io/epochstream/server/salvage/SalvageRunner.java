@@ -88,6 +88,12 @@ public final class SalvageRunner {
     return null;
   }
 
+  /** Returns whether the last result of {@link #pollLogReplay} is that of a failure. */
+  public boolean hasLogReplayFailed() {
+    return salvage != null
+        && salvage.pollReport(List.of()).state() == NodeSurvey.SalvageState.FAILED;
+  }
+
   /** Deletes the result of {@link #pollLogReplay}, so that the next one has the later entries. */
   public void closeLogReplay() {
     if (!isRebuilding) {

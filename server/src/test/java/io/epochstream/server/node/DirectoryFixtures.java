@@ -77,6 +77,19 @@ final class DirectoryFixtures {
             () -> sendRequest(url, method, target, body), response -> response.statusCode() != 503);
   }
 
+  /**
+   * Creates a stream with {@code record} after a trimmed record that has its own rows. A resend can
+   * repeat {@code record}.
+   */
+  static void createTrimmedStream(URI url, String name, String record) {
+    createStream(url, "/v1/stream/" + name, "x".repeat(900_000));
+    assertThat(resendWhileUnavailable(url, "POST", "/v1/stream/" + name, record).statusCode())
+        .isEqualTo(204);
+    String trim = "{\"stream\":\"%s\",\"offset\":1}".formatted(name);
+    HttpResponse<String> response = resendWhileUnavailable(url, "POST", "/v1/streams/trim", trim);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+  }
+
   static void waitForFollowers(EmbeddedCluster cluster) {
     await()
         .pollInterval(Duration.ofMillis(2))

@@ -125,15 +125,47 @@ class NodeSupervisorTest {
   @Test
   void rowWithoutAnotherCopyIsRepairedFromACompleteLog() throws Exception {
     createStream(url, "/v1/stream/damaged", "acknowledged");
-    supervisor.close();
-    run.get(1, TimeUnit.MINUTES);
-    DirectoryFixtures.flipBit(directory.resolve("store/0000000000.chunks"), "acknowledged");
-    startSupervisor();
+    restartWithDamagedRecord();
 
     waitUntil(
         () -> sendRequest(url, "GET", "/v1/stream/damaged", "").body().equals("acknowledged"));
     assertThat(directory.resolve("quarantine")).doesNotExist();
     assertThat(fatalFailure).isNotDone();
+  }
+
+  @Test
+  void firstRowAfterATrimIsRepairedFromACompleteLog() throws Exception {
+    DirectoryFixtures.createTrimmedStream(url, "damaged", "acknowledged");
+    restartWithDamagedRecord();
+
+    assertThat(waitForRepairResult()).startsWith("acknowledged");
+  }
+
+  @Test
+  void failedLogReplayIsRepeatedAndReportsNoLoss() throws Exception {
+    createStream(url, "/v1/stream/damaged", "acknowledged");
+    restartWithDamagedRecord();
+    // The replay cannot create its directory, and deletes this file after its failure.
+    Path blockingFile = Files.createFile(directory.resolve("salvage.tmp"));
+
+    assertThat(waitForRepairResult()).isEqualTo("acknowledged");
+    assertThat(blockingFile.toFile().isFile()).isFalse();
+  }
+
+  private void restartWithDamagedRecord() throws Exception {
+    supervisor.close();
+    run.get(1, TimeUnit.MINUTES);
+    DirectoryFixtures.flipBit(directory.resolve("store/0000000000.chunks"), "acknowledged");
+    startSupervisor();
+  }
+
+  private String waitForRepairResult() {
+    return await()
+        .atMost(Duration.ofMinutes(2))
+        .until(
+            () -> sendRequest(url, "GET", "/v1/stream/damaged", ""),
+            response -> response.statusCode() != 429 && response.statusCode() != 503)
+        .body();
   }
 
   @Test

@@ -374,6 +374,33 @@ class SalvageTest {
     }
   }
 
+  @Test
+  void damagedSurvivorsRepairEachOthersTrimmedStreams() throws IOException {
+    List<Path> nodes = copyCluster(threeNodes);
+    try (EmbeddedCluster cluster =
+        EmbeddedCluster.startNodes(nodes, "--io-threads=1", "--compression=false")) {
+      for (int index = 0; index < 2; index++) {
+        DirectoryFixtures.createTrimmedStream(
+            cluster.getUrls().get(0), "trimmed" + index, formatRecord("retained", index));
+      }
+      DirectoryFixtures.waitForFollowers(cluster);
+    }
+    DirectoryFixtures.releaseLogs(nodes, "--io-threads=1");
+    for (int index = 0; index < 2; index++) {
+      flipRecord(nodes.get(index), formatRecord("retained", index));
+    }
+
+    try (RebuildFixture cluster = new RebuildFixture(nodes.subList(0, 2))) {
+      assertThat(cluster.rebuild("lostNodes=3").ranges())
+          .flatExtracting(RebuildReport.RangeReport::damagedStreams)
+          .isEmpty();
+      for (int index = 0; index < 2; index++) {
+        assertThat(sendRequest(cluster.getUrl(), "GET", "/v1/stream/trimmed" + index, "").body())
+            .startsWith(formatRecord("retained", index));
+      }
+    }
+  }
+
   /** The later store has the late stream, and has lost all records that the earlier one has. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

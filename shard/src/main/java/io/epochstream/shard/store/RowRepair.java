@@ -138,6 +138,64 @@ public final class RowRepair {
         : reply;
   }
 
+  /**
+   * Returns whether {@code reply} has all records of the row {@code key} that {@code store} has not
+   * trimmed. The reply may be from any applied index.
+   */
+  public static boolean hasRetainedRecords(KeyValueStore store, byte[] key, Reply reply) {
+    if (reply.status() != Status.SUFFIX) {
+      return reply.status() == Status.COMPLETE;
+    }
+    try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+      String name = StoredStream.findOwnerName(snapshot, key).orElse(null);
+      if (name == null) {
+        return false;
+      }
+      long firstOffset =
+          StoredStream.read(snapshot, name, getHash(key), null).state().getFirstOffset();
+      return RowKind.ofKey(key) == RowKind.COMMIT
+          ? hasRetainedCommits(store, getStream(key), reply.value(), firstOffset)
+          : new RowRepair(snapshot, key).hasRetainedChunk(key, reply.value(), firstOffset);
+    }
+  }
+
+  private static boolean hasRetainedCommits(
+      KeyValueStore store, StreamId stream, byte[] value, long firstOffset) {
+    ByteBuf input = Unpooled.wrappedBuffer(value);
+    int version = ValueFormat.readCommitRowVersion(input);
+    for (boolean isFirst = true; input.isReadable(); isFirst = false) {
+      CommitRow row = CommitRow.readFrom(input, version);
+      long firstSequence = row.getEndSequence() - RecordRows.readRecords(input).recordCount();
+      if ((isFirst && row.offset() > firstOffset)
+          || (firstSequence > findRetainedSequence(row, firstOffset)
+              && firstSequence
+                  > findLastEnd(store, stream.getChunkRange(row.attemptNumber(), 0)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Only the commit that contains {@code firstOffset} can be trimmed in part. */
+  private boolean hasRetainedChunk(byte[] key, byte[] value, long firstOffset) {
+    long firstSequence =
+        getEnd(key) - RecordRows.readRecords(ValueFormat.openValue(value)).recordCount();
+    List<CommitRow> rows = new ArrayList<>();
+    scanCommits(firstOffset, commit -> !rows.add(commit.row()));
+    return rows.stream()
+        .anyMatch(
+            row ->
+                row.attemptNumber() == RowKind.getNumber(key, 1)
+                    && firstSequence <= findRetainedSequence(row, firstOffset));
+  }
+
+  /** Returns the sequence of the first record of {@code row} from {@code firstOffset} on. */
+  private static long findRetainedSequence(CommitRow row, long firstOffset) {
+    return firstOffset >= row.getEndOffset()
+        ? row.getEndSequence()
+        : row.withdrawn().findRemainingSequence(Math.max(0, firstOffset - row.offset()));
+  }
+
   private Reply assembleChunk(Request request, long storedIndex) {
     long attemptNumber = RowKind.getNumber(request.key(), 1);
     long endSequence = getEnd(request.key());

@@ -3,6 +3,7 @@ package io.epochstream.testkit.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstream.controller.rebuild.RebuildRequest;
 import io.epochstream.protocol.Command;
@@ -13,6 +14,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.group.ReplicationSettings;
+import io.epochstream.storage.DamagedBlockException;
 import io.epochstream.storage.Disk;
 import java.time.Duration;
 import java.util.List;
@@ -80,6 +82,26 @@ class LastIntactCopyTest {
     cluster.pollCondition(
         "the recovery", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
     assertAllRecordsAreServed();
+  }
+
+  /** No backup or log has those rows either, so the source must stop for a rebuild. */
+  @Test
+  void sourceDoesNotWaitIndefinitelyForRowsThatAStaleReplicaLacks() {
+    Disk disk = damagedNode.getStorage().disk();
+    for (String name :
+        disk.listFiles().stream().filter(file -> file.endsWith(".chunks")).toList()) {
+      byte[] contents = requireNonNull(disk.readFile(name));
+      for (int offset = 65; offset < contents.length - 64; offset += 64) {
+        contents[offset] ^= 1;
+      }
+      disk.replaceFile(name, contents);
+    }
+    failedNode.replaceStorage(eraseReplicas(failedNode));
+    cluster.nodes.forEach(SimulatedNode::start);
+
+    assertThatThrownBy(() -> cluster.runFor(Duration.ofMinutes(2)))
+        .hasMessageContaining("node2")
+        .hasCauseInstanceOf(DamagedBlockException.class);
   }
 
   /** The stale node restarts {@code delayMs} after the start of the first salvage. */
