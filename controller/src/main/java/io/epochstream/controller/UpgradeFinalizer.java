@@ -2,6 +2,7 @@ package io.epochstream.controller;
 
 import io.epochstream.controller.metadata.FeatureLevelRecord;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.network.ControlClient.BroadcastLimits;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlMessage.Accepted;
 import io.epochstream.controller.network.ControlMessage.Pong;
@@ -24,8 +25,9 @@ import java.util.stream.Collectors;
 public final class UpgradeFinalizer {
   private static final int MAX_LISTED_NODES = 10;
 
-  /** One late member fails the whole request, so the timeout allows for a slow machine. */
-  private static final long MEMBER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** One late member fails the whole request, so the limits allow for a slow machine. */
+  private static final BroadcastLimits LIMITS =
+      new BroadcastLimits(16, TimeUnit.SECONDS.toNanos(10));
 
   private final ControlContext context;
   private final List<NodeInfo> members;
@@ -45,11 +47,7 @@ public final class UpgradeFinalizer {
   public void start() {
     context
         .client()
-        .sendToAll(
-            members,
-            node -> new ControlMessage.Ping(node.id()),
-            MEMBER_TIMEOUT_NANOS,
-            this::selectLevel);
+        .sendToAll(members, node -> new ControlMessage.Ping(node.id()), LIMITS, this::selectLevel);
   }
 
   private void selectLevel(Map<Integer, ControlMessage> replies) {
@@ -115,7 +113,7 @@ public final class UpgradeFinalizer {
         .sendToAll(
             members,
             node -> new ControlMessage.StoreFeatureLevel(node.id(), level),
-            MEMBER_TIMEOUT_NANOS,
+            LIMITS,
             replies -> {
               String failedNodes = describeNodes(replies, reply -> !(reply instanceof Accepted));
               if (failedNodes.isEmpty()) {

@@ -34,8 +34,13 @@ public final class ControlClient {
 
   private static final long HEDGE_DELAY_NANOS = 500_000_000;
 
-  /** A request's timeout includes the time that this node spends on the others' handshakes. */
-  private static final int MAX_CONCURRENT_REQUESTS = 64;
+  /**
+   * Bounds the requests of one {@link #sendToAll}. A request's timeout, and the transport's for its
+   * connection, include the time that this node spends on the handshakes of the concurrent ones.
+   */
+  public record BroadcastLimits(int concurrency, long timeoutNanos) {
+    static final BroadcastLimits DEFAULT = new BroadcastLimits(64, TIMEOUT_NANOS);
+  }
 
   private final EventLoop loop;
   private final Network network;
@@ -71,16 +76,15 @@ public final class ControlClient {
       List<NodeInfo> nodes,
       Function<NodeInfo, ControlMessage> requestFactory,
       Consumer<Map<Integer, ControlMessage>> callback) {
-    sendToAll(nodes, requestFactory, TIMEOUT_NANOS, callback);
+    sendToAll(nodes, requestFactory, BroadcastLimits.DEFAULT, callback);
   }
 
-  /** {@code timeoutNanos} applies to each request from its own start. */
   public void sendToAll(
       List<NodeInfo> nodes,
       Function<NodeInfo, ControlMessage> requestFactory,
-      long timeoutNanos,
+      BroadcastLimits limits,
       Consumer<Map<Integer, ControlMessage>> callback) {
-    new Broadcast(nodes, requestFactory, timeoutNanos, callback).startRequests();
+    new Broadcast(nodes, requestFactory, limits, callback).startRequests();
   }
 
   /**
@@ -146,7 +150,7 @@ public final class ControlClient {
   private final class Broadcast {
     private final List<NodeInfo> nodes;
     private final Function<NodeInfo, ControlMessage> requestFactory;
-    private final long timeoutNanos;
+    private final BroadcastLimits limits;
     private final Consumer<Map<Integer, ControlMessage>> callback;
     private final Map<Integer, ControlMessage> replies = new TreeMap<>();
     private int sentCount;
@@ -154,11 +158,11 @@ public final class ControlClient {
     Broadcast(
         List<NodeInfo> nodes,
         Function<NodeInfo, ControlMessage> requestFactory,
-        long timeoutNanos,
+        BroadcastLimits limits,
         Consumer<Map<Integer, ControlMessage>> callback) {
       this.nodes = nodes;
       this.requestFactory = requestFactory;
-      this.timeoutNanos = timeoutNanos;
+      this.limits = limits;
       this.callback = callback;
     }
 
@@ -167,12 +171,12 @@ public final class ControlClient {
       if (replies.size() == nodes.size()) {
         callback.accept(replies);
       }
-      while (sentCount < nodes.size() && sentCount - replies.size() < MAX_CONCURRENT_REQUESTS) {
+      while (sentCount < nodes.size() && sentCount - replies.size() < limits.concurrency()) {
         NodeInfo node = nodes.get(sentCount++);
         sendRequest(
             node.address(),
             requestFactory.apply(node),
-            timeoutNanos,
+            limits.timeoutNanos(),
             reply -> {
               replies.put(node.id(), reply);
               startRequests();
