@@ -37,6 +37,12 @@ public final class Admission {
    */
   private static final long MIN_WINDOW_BYTES = 32 << 10;
 
+  /**
+   * Records that arrive this late get a further {@link #MIN_WINDOW_BYTES} of the reserve. A held
+   * request defers its successors, so their backlog would otherwise drain by one per round trip.
+   */
+  private static final long OVERDUE_NANOS = 1_000_000_000;
+
   private static final int OPEN_LIMIT_PERCENT = 60;
   private static final int RECORD_LIMIT_PERCENT = 80;
   private static final int OTHER_LIMIT_PERCENT = 150;
@@ -80,12 +86,16 @@ public final class Admission {
   /**
    * Returns null if {@code request} may proceed.
    *
+   * @param ageNanos how long it had waited before its arrival
    * @param leaderBytes the size of the leader's requests in progress
    * @param requestCount their number
    */
-  Response.@Nullable Refused checkRequest(Request request, long leaderBytes, int requestCount) {
+  Response.@Nullable Refused checkRequest(
+      Request request, long ageNanos, long leaderBytes, int requestCount) {
     boolean startsWork = AdmissionQueue.startsWork(request);
-    Response.Refused refusal = checkSpace(request, startsWork, leaderBytes, requestCount);
+    boolean isOverdue = !startsWork && ageNanos >= OVERDUE_NANOS;
+    Response.Refused refusal =
+        checkSpace(request, startsWork, isOverdue, leaderBytes, requestCount);
     if (refusal != null) {
       return refusal;
     }
@@ -122,7 +132,7 @@ public final class Admission {
   }
 
   private Response.@Nullable Refused checkSpace(
-      Request request, boolean startsWork, long leaderBytes, int requestCount) {
+      Request request, boolean startsWork, boolean isOverdue, long leaderBytes, int requestCount) {
     RecordBatch records = findRecords(request);
 
     if (!startsWork && (records == null || records.getRecordCount() == 0)) {
@@ -143,7 +153,9 @@ public final class Admission {
       return refusal;
     }
     refusal = checkNodeMemory(context, Math.min(leaderBytes, MIN_WINDOW_BYTES), percent);
-    return refusal == null || fitsReserve(request, leaderBytes) ? null : refusal;
+    return refusal == null || fitsReserve(request, leaderBytes - (isOverdue ? MIN_WINDOW_BYTES : 0))
+        ? null
+        : refusal;
   }
 
   /**

@@ -120,7 +120,10 @@ public final class Leader {
     pendingRequests = new PendingRequests(context);
     admission = new Admission(state, group);
     admissionQueue =
-        new AdmissionQueue(context.loop, this::checkAdmission, this::countBackpressure);
+        new AdmissionQueue(
+            context.loop,
+            request -> checkAdmission(request, /* ageNanos= */ 0),
+            this::countBackpressure);
     proposer = new Proposer(state, group, this::sendResponses);
     readExecutor = new ScopedExecutor(context.readExecutor);
     bulkReadExecutor = new ScopedExecutor(context.bulkReadExecutor);
@@ -234,8 +237,11 @@ public final class Leader {
       Consumer<Response> originalCallback) {
     Consumer<Response> callback =
         isFence(request) ? delayUntilPredecessorLeaseEnds(originalCallback) : originalCallback;
+    long ageNanos = requestContext.getAgeNanos(context.loop.nanoTime());
     Response.Refused refusal =
-        admissionQueue.hasRequestBefore(request) ? AdmissionQueue.REFUSAL : checkAdmission(request);
+        admissionQueue.hasRequestBefore(request, ageNanos)
+            ? AdmissionQueue.REFUSAL
+            : checkAdmission(request, ageNanos);
     if (refusal == null) {
       startRequest(request, handle, isValidatedJson, requestContext, callback);
     } else if (refusal.code() != ErrorCode.OVERLOADED
@@ -250,11 +256,14 @@ public final class Leader {
     }
   }
 
-  private Response.@Nullable Refused checkAdmission(Request request) {
+  private Response.@Nullable Refused checkAdmission(Request request, long ageNanos) {
     // A wait for the object store is no queueing delay, and BlockFetcher bounds those requests.
     int coldCount = recaller.getWaitingRequestCount() + queryHandler.getWaitingReadCount();
     return admission.checkRequest(
-        request, pendingRequests.getBytes(), pendingRequests.getRequestCount() - coldCount);
+        request,
+        ageNanos,
+        pendingRequests.getBytes(),
+        pendingRequests.getRequestCount() - coldCount);
   }
 
   private void countBackpressure() {

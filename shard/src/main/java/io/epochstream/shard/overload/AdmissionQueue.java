@@ -99,11 +99,14 @@ public final class AdmissionQueue {
         || startsWork(request);
   }
 
-  /** Returns whether a held request must start before the new {@code request}. */
-  public boolean hasRequestBefore(Request request) {
-    return !entriesByAge.isEmpty()
-        && isQueueable(request)
-        && (startsWork(request) || !entriesByAge.first().startsWork);
+  /** Returns whether a held request must start before {@code request}, which has just arrived. */
+  public boolean hasRequestBefore(Request request, long ageNanos) {
+    if (entriesByAge.isEmpty() || !isQueueable(request)) {
+      return false;
+    }
+    Entry first = entriesByAge.first();
+    return startsWork(request)
+        || (!first.startsWork && loop.nanoTime() - first.issuedNanos >= ageNanos);
   }
 
   /**

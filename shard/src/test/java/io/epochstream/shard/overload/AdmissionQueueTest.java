@@ -60,18 +60,18 @@ class AdmissionQueueTest {
     runMillis(300);
     assertThat(startedStreams).containsExactly("resent");
     assertThat(refusalCount).isEqualTo(1);
-    assertThat(queue.hasRequestBefore(createOpen("new"))).isFalse();
+    assertThat(queue.hasRequestBefore(createOpen("new"), 0)).isFalse();
   }
 
   @Test
   void recordsPassOlderOpensAndOutcomesPassBoth() {
     holdOpen("open", /* ageMs= */ 500);
-    assertThat(queue.hasRequestBefore(createOpen("new"))).isTrue();
-    assertThat(queue.hasRequestBefore(createAppend("new"))).isFalse();
+    assertThat(queue.hasRequestBefore(createOpen("new"), 0)).isTrue();
+    assertThat(queue.hasRequestBefore(createAppend("new"), 0)).isFalse();
 
     assertThat(tryHoldCommand(createAppend("append"), SMALL_BYTES, createContext(0))).isTrue();
-    assertThat(queue.hasRequestBefore(createAppend("new"))).isTrue();
-    assertThat(queue.hasRequestBefore(new Command.Commit(createAttempt("new")))).isFalse();
+    assertThat(queue.hasRequestBefore(createAppend("new"), 0)).isTrue();
+    assertThat(queue.hasRequestBefore(new Command.Commit(createAttempt("new")), 0)).isFalse();
 
     capacity = 2;
     runMillis(10);

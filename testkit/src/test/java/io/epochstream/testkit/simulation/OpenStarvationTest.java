@@ -22,7 +22,7 @@ class OpenStarvationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4})
+  @ValueSource(longs = {1, 2, 3, 4, 8, 17, 22})
   void slowDiskWithASmallMemoryBudgetKeepsTheWaitBound(long seed) {
     assertThat(findViolation(seed, 16 << 10, Duration.ofMillis(40))).isNull();
   }
